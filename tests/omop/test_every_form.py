@@ -392,3 +392,18 @@ def test_an_earlier_export_whose_dates_were_masked_otherwise_is_refused(tmp_path
     pq.write_table(rows.set_column(2, rows.column_names[2], masked), folder / f"{CONDITIONS}_2.parquet")
     with pytest.raises(Unreadable, match="earlier export"):
         cdm.compiled(folder, tmp_path)
+
+
+@pytest.mark.parametrize("stated", ["UTC", None])
+def test_evenings_in_utc_are_asked_about_and_then_keep_their_day(tmp_path, folder, database, clean, stated):
+    rows, zone = database.table(CONDITIONS), "America/New_York"
+    times = pa.array([21 * 3600 + at % 7000 for at in range(len(rows))], pa.duration("s"))
+    evenings = pc.assume_timezone(pc.add(rows[2].cast(pa.timestamp("us")), times), zone)
+    rows = rows.set_column(2, "condition_start_date", evenings.cast(pa.timestamp("us", stated)))
+    pq.write_table(rows, folder / f"{CONDITIONS}.parquet")
+    with pytest.raises(Unreadable, match=r"condition_start_date .* UTC"):
+        cdm.compiled(Source(path=str(folder), time_zone=None if stated else zone), tmp_path)
+    source = Source(
+        path=str(folder), time_zone=zone, times={} if stated else {"condition_start_date": "instants"}
+    )
+    assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version

@@ -16,5 +16,5 @@ def test_a_western_zone_moves_true_instants_but_no_filler(saved_in, stated, as_t
     cells = pa.array([86_400 * day for day in days], pa.timestamp("s", saved_in))
     stored = {"person_id": pa.array(range(5)), "death_date": cells.cast(pa.string()) if as_text else cells}
     spelling = fields.Spelling.of(Source(time_zone=stated, missing=("2000-01-01",)))
-    read = fields.typed(cdm.DEATH, stored, spelling, {"death_date": "zone"} if stated else {}, "death")
+    read = fields.typed(cdm.DEATH, stored, spelling, {}, "death")
     assert read["day"].to_pylist() == [0, -3653, cdm.NEVER, None, 18_999]

@@ -354,3 +354,17 @@ def test_new_people_whose_deaths_are_yet_to_be_loaded_are_waited_for(server, tmp
 @pytest.mark.xfail(strict=True, raises=TableError, reason="R23: it looks like an unfinished load")
 def test_new_people_need_no_measurements(server, tmp_path):
     assert refreshed_without(server, tmp_path, "measurement").rows == 600
+
+
+def test_midnights_in_utc_are_dates_on_a_server_in_any_zone(server, tmp_path):
+    source = loaded(server, "utc_dates", hospitals.hospital(0, 300)[0])
+    plain = cdm.compiled(source, tmp_path).version
+    execute(
+        server,
+        "ALTER TABLE utc_dates.drug_exposure ALTER drug_exposure_start_date TYPE timestamptz "
+        "USING drug_exposure_start_date::timestamp AT TIME ZONE 'UTC'",
+    )
+    for zone in ("America/New_York", "America/Bogota"):
+        execute(server, f"ALTER ROLE utc_dates SET TimeZone = '{zone}'")
+        for stated in (None, zone):
+            assert cdm.compiled(replace(source, time_zone=stated), tmp_path).version == plain

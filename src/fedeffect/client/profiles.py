@@ -14,7 +14,7 @@ from fedeffect.combining.combine import intervals_of
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import FLAG_WORDS, ProfileColumns
-from fedeffect.data.sources import zones
+from fedeffect.data.sources import zone_evidence, zones
 from fedeffect.data.sources.cells import is_string
 from fedeffect.data.sources.datetimes import LOOKS_LIKE, from_text, from_typed
 from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
@@ -32,7 +32,7 @@ def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
     Instants that are on several clocks each bring a column of their offsets.
     """
     columns = _columns(bundle)
-    source = MappedSource(Source(path=str(path)), columns.coded, columns.needed, keeps_zones=True)
+    source = MappedSource(Source(path=str(path)), columns.coded, columns.needed)
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column in sorted(source.problems.keys() & columns.needed):
         raise PredictionError(f"Column {column!r} of {path} {source.problems[column]}.")
@@ -75,22 +75,29 @@ def answers(bundle: Bundle, profiles: pa.Table, site: str | None) -> list[Interv
     given = zip(profiles.column_names, profiles.columns, strict=True)
     wanted = {name: each for name, each in given if fold(name).removeprefix(AS_OFFSETS) in read.needed}
     columns = {name: _cells(each, fold(name) in read.coded) for name, each in wanted.items()}
-    columns |= _offsets(wanted, columns)
+    columns |= _zoned(wanted, columns)
     method = bundle.estimate.method
     return dispatch.answers(
         method, bundle.request, bundle.summaries, columns, profiles.num_rows, site, bundle.opening
     )
 
 
-def _offsets(stored: Mapping[str, pa.ChunkedArray], read: Mapping[str, np.ndarray]) -> dict[str, np.ndarray]:
-    """Of instants that still have their zones, as a data frame's do."""
-    clocks = {name: zones.ClockTally() for name in read if read[name].dtype == "datetime64[us]"}
-    for name, clock in clocks.items():
-        clock.add(pa.array(read[name]), stored[name].combine_chunks())
-    return {
-        AS_OFFSETS + fold(name): zones.offsets(stored[name].combine_chunks()).to_numpy(zero_copy_only=False)
-        for name in zones.on_several_clocks(clocks)
+def _zoned(stored: Mapping[str, pa.ChunkedArray], read: Mapping[str, np.ndarray]) -> dict[str, np.ndarray]:
+    """The dates that still have their zones, as a data frame's do, and the offsets that they need."""
+    dated = (name for name in read if read[name].dtype == "datetime64[us]")
+    written = {
+        name: zones.Moments(pa.array(read[name]), zones.offsets(stored[name].combine_chunks()))
+        for name in dated
     }
+    tallies = {name: zone_evidence.Tally(zones.Reading()) for name in written}
+    for name, tally in tallies.items():
+        tally.add(written[name])
+    readings = {name: zone_evidence.weigh(tally).reading for name, tally in tallies.items()}
+    moments = {name: zones.read(written[name], readings[name]) for name in written}
+    columns = {name: each.shown for name, each in moments.items()}
+    for name in zone_evidence.on_several_clocks(tallies, readings):
+        columns[AS_OFFSETS + fold(name)] = moments[name].offsets
+    return {name: each.to_numpy(zero_copy_only=False) for name, each in columns.items()}
 
 
 def _dated(column: pa.ChunkedArray) -> pa.ChunkedArray:

@@ -12,12 +12,19 @@ from fedeffect.exact.maths import Floats
 from fedeffect.study.computing import as_written
 from fedeffect.study.table import Table, to_precision
 
+ClockDoubt = Literal["UTC", "unstated", "midnights"]
+"""Instants are in UTC, and the hospital's zone is unknown. Or times state no zone, and may be in UTC. Or
+midnights in UTC may be dates or instants."""
+
 
 class Origin(Struct, frozen=True, omit_defaults=True):
     scale: float = 1.0
     """The factor by which the hospital's numbers were converted."""
-    clock: Literal["UTC", "unstated"] | None = None
-    """For dates with times of day, unless they state a local zone."""
+    clock: ClockDoubt | None = None
+    shift: int = 0
+    """The minutes that the other reading of its times would add, if that is known."""
+    minute: int | None = None
+    """Of the day, if only the times that are read as that one are in doubt."""
 
     def scaled(self, written: ArrayLike) -> Floats:
         """What the table holds where the hospital wrote these numbers."""
@@ -39,3 +46,21 @@ def origin_of(stored: Table, column: str) -> Origin:
     """Only a table that was read from a source has `origins`."""
     origins: Mapping[str, Origin] = getattr(stored, "origins", {})
     return origins.get(column, Origin())
+
+
+def question_of_clock(doubt: ClockDoubt, column: str) -> tuple[str, str]:
+    """What was found in the column, and how the hospital can settle it."""
+    if doubt == "UTC":
+        return (
+            "has times in UTC, which may not be the hospital's clock",
+            "Give the source the hospital's `time_zone`.",
+        )
+    setting = f"Under [times] in the source's settings, set `{column}` to"
+    if doubt == "unstated":
+        return "states no time zone, so its times may be local or in UTC", (
+            f'{setting} "as written" if they are local. If they are in UTC, set it to "instants", or to '
+            '"dates and instants" if its midnights are plain dates.'
+        )
+    return "has many midnights in UTC, which may be plain dates or true times", (
+        f'{setting} "dates and instants" if they are dates, or else to "instants".'
+    )

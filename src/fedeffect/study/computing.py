@@ -174,23 +174,42 @@ def _operation(operation: Operation, operands: Sequence[Typed]) -> Typed:
         raise ColumnMismatch(f"Cannot work out {spelt(operation)}: {', and '.join(held)}.")
     kind, compute = rule
 
+    if kind == "date" and operator in _CHOOSING:
+        chosen = functools.partial(_chosen, operator, operands)
+        return Typed(kind, lambda *rows: _finite(chosen(*rows)[0]), lambda *rows: chosen(*rows)[1])
+
     def values(*rows: Any) -> Floats:
         given = [each.values(*rows) for each in operands]
-        if kinds == ("date", "date") and kind == "number":  # two instants are set on one clock
-            first, second = (each.offsets(*rows) for each in operands)
-            if first is not None and second is not None:
-                given[1] = given[1] + np.nan_to_num(first - second) / 1440
+        if kinds == ("date", "date"):
+            given[1] = _on_first_clock(*given, *(each.offsets(*rows) for each in operands))
         return _finite(compute(*given))
 
     def offsets(*rows: Any) -> Any:
-        found = None
-        for each in reversed(operands):
-            if (own := each.offsets(*rows)) is not None:
-                is_taken = operator not in _CHOOSING or each.values(*rows) == values(*rows)
-                found = np.where(is_taken, own, np.nan if found is None else found)
-        return found
+        return operands[kinds.index("date")].offsets(*rows)
 
     return Typed(kind, values, offsets) if kind == "date" else Typed(kind, values)
+
+
+def _on_first_clock(first: Any, second: Any, first_offsets: Any, second_offsets: Any) -> Any:
+    """The second dates. Two midnights that only summer time sets apart are whole days apart."""
+    if first_offsets is None or second_offsets is None:
+        return second
+    minutes = np.nan_to_num(first_offsets - second_offsets)
+    are_days = (first % 1 == 0) & (second % 1 == 0) & (np.abs(minutes) <= 60)
+    return second + np.where(are_days, 0, minutes) / 1440
+
+
+def _chosen(operator: str, operands: Sequence[Typed], *rows: Any) -> tuple[Any, Any]:
+    """One of each row's dates, and its offset."""
+    (dates, offsets), *others = ((each.values(*rows), each.offsets(*rows)) for each in operands)
+    for other, own in others:
+        is_kept = _CHOOSING[operator](dates, _on_first_clock(dates, other, offsets, own)) == dates
+        dates = np.where(is_kept, dates, other)
+        if offsets is not None or own is not None:
+            offsets = np.where(
+                is_kept, np.nan if offsets is None else offsets, np.nan if own is None else own
+            )
+    return dates, offsets
 
 
 def _rule(operator: str, kinds: tuple[Kind, ...]) -> tuple[Kind, Callable[..., Any]] | None:

@@ -3,7 +3,8 @@
 import pandas as pd
 import pytest
 
-from tests.site.tables.test_as_meant import matches, vetted
+from fedeffect.messages.protocol import NotEstimable
+from tests.site.tables.test_as_meant import ROWS, matches, saved, vetted
 from tests.site.tables.test_snapshots import snapshot_of
 
 ZONE = "Europe/Berlin"
@@ -52,3 +53,31 @@ def test_eastern_midnights_keep_their_date_and_their_instant_beside_other_times(
     derived = {"wait": "dosed - came", "hours": "(left - came) * 24"}
     read = vetted(snapshot_of(tmp_path / name), derived=derived, cohort="wait < 9 AND hours < 999")
     assert (matches(read, "wait = 0"), matches(read, "hours = 10")) == (353, 12)
+
+
+DAYS = pd.Timestamp("2022-01-01") + pd.to_timedelta(ROWS % 365, "D")
+
+
+def waits(table, days, cohort="wait < 9"):
+    read = vetted(table, derived={"wait": "dosed - came"}, cohort=cohort)
+    return matches(read, f"wait >= {days} AND wait < {days + 1}")
+
+
+def test_evenings_saved_in_utc_keep_their_day_or_are_asked_about(tmp_path):
+    dosed = (DAYS + pd.to_timedelta(21 * 60 + ROWS % 99, "m")).tz_localize("America/New_York")
+    with pytest.raises(NotEstimable, match="`time_zone`"):
+        waits(saved(tmp_path, {"came": DAYS.date, "dosed": dosed.tz_convert("UTC")}), 0, "wait < 1")
+
+
+def test_plain_dates_among_many_times_are_not_moved(tmp_path):
+    dosed = (DAYS + pd.to_timedelta(14 * (ROWS % 4 == 0), "h")).tz_localize("UTC")
+    table = saved(tmp_path, {"came": DAYS.date, "dosed": dosed}, time_zone="America/New_York")
+    assert waits(table, 0) == len(ROWS)
+
+
+def test_eastern_midnights_are_whole_days_apart_beside_an_unused_time(tmp_path):
+    came, dosed = (
+        (DAYS + pd.Timedelta(days=days)).tz_localize("Europe/Berlin").tz_convert("UTC") for days in (0, 3)
+    )
+    table = saved(tmp_path, {"came": came, "dosed": dosed, "exported": pd.Timestamp("2026-03-04 09:12Z")})
+    assert waits(table, 3) == len(ROWS)

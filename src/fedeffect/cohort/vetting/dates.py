@@ -1,7 +1,8 @@
 """Asks about dates that can be read in two ways, where the study would differ between them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +12,7 @@ from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import CachedTable
 from fedeffect.cohort.vetting.inquiry import ADJUSTED, Inquiry, asking
 from fedeffect.cohort.vetting.missing_codes import MOST_MISREAD, is_settled
-from fedeffect.dictionary.origins import origin_of
+from fedeffect.dictionary.origins import origin_of, question_of_clock
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Mask
 from fedeffect.study.derived import behind
@@ -32,24 +33,47 @@ _Reading = Callable[[Floats], Floats]
 def check(inquiry: Inquiry) -> None:
     _check_clocks(inquiry)
     for column in sorted({column for role, column in uses(inquiry.question) if role not in ADJUSTED}):
+        _check_other_clock(inquiry, column)
         if inquiry.table.kinds[column] == "date" and not is_settled(inquiry.entry(column)):
             _check_filler(inquiry, column)
 
 
 def _check_clocks(inquiry: Inquiry) -> None:
+    """Times in UTC move together, so their zone can matter only beside a date that stays."""
     derived = formulas(inquiry.question)
+    dated = {column for _, column in uses(inquiry.question) if inquiry.table.kinds[column] == "date"}
+    clocks = {column: origin_of(inquiry.stored, column).clock for column in dated}
+    in_utc = {column for column in dated if clocks[column] == "UTC"}
     for name in (name for role, name in reads(inquiry.question) if role not in ADJUSTED and name in derived):
-        unchecked = (column for column in behind(name, derived) if not inquiry.entry(column).checked)
-        clocks = {origin_of(inquiry.stored, column).clock: column for column in unchecked}
-        if "UTC" in clocks and "unstated" in clocks and _may_a_zone_matter(inquiry, clocks["unstated"]):
-            finding = f"states no time zone, and is set against {clocks['UTC']!r}, which is in UTC"
-            remedy = "If its times are local ones, export both columns with their zones, or both without."
-            raise asking(clocks["unstated"], finding, remedy, "checked", True)
+        met = dated.intersection(behind(name, derived))
+        if not met & in_utc or met <= in_utc:
+            continue
+        column = min(met & in_utc)
+        finding, remedy = question_of_clock("UTC", column)
+        if any(inquiry.entry(each).checked for each in met if clocks[each]):
+            continue
+        if unstated := [each for each in sorted(met) if clocks[each] == "unstated"]:
+            column, finding = (
+                unstated[0],
+                f"states no time zone, and is set against {column!r}, which is in UTC",
+            )
+        moves = (partial(_moved, minutes, None) for minutes in (-720, 720))
+        if any(_would_differ(inquiry, column, _Moved(inquiry.table, in_utc, each), "zone") for each in moves):
+            raise asking(column, finding, remedy, "checked", True)
 
 
-def _may_a_zone_matter(inquiry: Inquiry, column: str) -> bool:
-    moves = (partial(np.add, days) for days in (-0.5, 0.5))
-    return any(_would_differ(inquiry, column, move, "zone") for move in moves)
+def _check_other_clock(inquiry: Inquiry, column: str) -> None:
+    origin = origin_of(inquiry.stored, column)
+    if origin.clock and origin.shift and not inquiry.entry(column).checked:
+        other = _ReadAs(inquiry.table, [column], partial(_moved, origin.shift, origin.minute))
+        if _would_differ(inquiry, column, other, "zone"):
+            raise asking(column, *question_of_clock(origin.clock, column), "checked", True)
+
+
+def _moved(minutes: int, only_at: int | None, dates: Floats) -> Floats:
+    """Those at that minute of the day, or else all that have a time."""
+    moves = dates % 1 > 0 if only_at is None else np.rint(dates % 1 * 86_400) == 60 * only_at
+    return np.asarray(dates + moves * minutes / 1440)
 
 
 def _check_filler(inquiry: Inquiry, column: str) -> None:
@@ -57,7 +81,8 @@ def _check_filler(inquiry: Inquiry, column: str) -> None:
     if (filler := _filler(dates[~np.isnan(dates)])) is None:
         return
     is_last = filler > np.nanmedian(dates[dates != filler])
-    if _would_differ(inquiry, column, lambda held: np.where(held == filler, np.nan, held), "filler", is_last):
+    other = _ReadAs(inquiry.table, [column], lambda held: np.where(held == filler, np.nan, held))
+    if _would_differ(inquiry, column, other, "filler", is_last):
         finding = "seems to hold one date that stands for 'unknown' or 'never', which would be read as a date"
         remedy = "If it does, list it under `missing` in the site's mapping."
         raise asking(column, finding, remedy, "checked", True)
@@ -79,12 +104,10 @@ def _filler(dates: Floats) -> float | None:
     return float(distinct[at]) if stands_out and (is_zero or is_apart) else None
 
 
-def _would_differ(
-    inquiry: Inquiry, column: str, reading: _Reading, doubt: str, is_last: bool = False
-) -> bool:
+def _would_differ(inquiry: Inquiry, column: str, reread: Table, doubt: str, is_last: bool = False) -> bool:
     """Whether the study would, for enough patients, with that other reading of the column."""
     question = inquiry.question
-    other = WithBlanks(_ReadAs(inquiry.table, column, reading), question)
+    other = WithBlanks(reread, question)
     misread = inquiry.leading_patients(_misread(inquiry, other, column, is_last=is_last))
     least = MOST_MISREAD * inquiry.leading_patients(_inside(inquiry, other))
     asked = [spelt(condition) for _, condition in conditions(question)], [*measures(question)]
@@ -121,14 +144,24 @@ def _inside(inquiry: Inquiry, reread: Table) -> NDArray[np.bool_]:
 
 
 class _ReadAs(CachedTable):
-    def __init__(self, table: Table, column: str, reading: _Reading) -> None:
+    def __init__(self, table: Table, columns: Collection[str], reading: _Reading) -> None:
         super().__init__(table, None)
-        self._column = column
+        self._columns = columns
         self._reading = reading
 
     def read(self, column: str, start: int, stop: int) -> Values:
         values = super().read(column, start, stop)
-        return self._reading(np.asarray(values)) if column == self._column else values
+        return self._reading(np.asarray(values)) if column in self._columns else values
 
     def listed(self, column: str) -> Listed | None:
         return None
+
+
+class _Moved(_ReadAs):
+    """The same instants, on another clock."""
+
+    def offsets(self, column: str, start: int, stop: int) -> Any:
+        if (offsets := super().offsets(column, start, stop)) is None:
+            return None
+        moved, held = (np.asarray(each.read(column, start, stop)) for each in (self, self._table))
+        return offsets + np.rint(1440 * (moved - held))

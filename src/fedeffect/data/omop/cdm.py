@@ -110,6 +110,4 @@ UNREAD = 2**31 - 1
 LONG_AGO, DAYS_ZERO = -25_567, (0, -3653)
 IS_UNDATED = f"coalesce(day <= {LONG_AGO} OR day IN {DAYS_ZERO} OR day >= {NEVER}, true)"
 """No date, one up to 1900-01-01, the day zero of Unix or of SAS, or one that stands for never."""
-FILLERS = (LONG_AGO, *DAYS_ZERO, NEVER)
-"""Their midnights in UTC stand for unknown or never, and are on no hospital's clock."""
 DAYS_AFTER_DEATH = 60  # by the CDM's convention, later care casts doubt on the date

@@ -1,19 +1,19 @@
 """Gives stored rows of an OMOP table the names and types that queries use."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from fedeffect.data.omop.cdm import FILLERS, UNREAD, CdmTable, Field
+from fedeffect.data.omop.cdm import UNREAD, CdmTable, Field
 from fedeffect.data.sources import cells as reading
 from fedeffect.data.sources import datetimes, zones
-from fedeffect.data.sources.source import Source, Unreadable
+from fedeffect.data.sources.source import Source, TimesHeld, Unreadable
 from fedeffect.data.sources.texts import as_text
 from fedeffect.study.codes import is_numeral
-from fedeffect.study.table import USUAL_BLANKS
+from fedeffect.study.table import USUAL_BLANKS, fold
 
 SQL_TYPES = {"id": "BIGINT", "day": "INTEGER", "number": "DOUBLE", "text": "VARCHAR"}
 _TYPES = {"id": pa.int64(), "day": pa.int32(), "number": pa.float64(), "text": pa.string()}
@@ -25,8 +25,8 @@ _WANTED = {
 }
 _SETTINGS = {"day": "date_order", "number": "decimal"}
 
-Shifts = dict[str, zones.Shift]
-"""By column, for those whose dates are not the ones written."""
+Readings = dict[str, zones.Reading]
+"""By column, for those whose cells have been weighed."""
 
 
 class Spelling(NamedTuple):
@@ -39,6 +39,8 @@ class Spelling(NamedTuple):
     separator: str | None
     skip_lines: int | None
     time_zone: str | None
+    times: tuple[tuple[str, TimesHeld], ...]
+    is_from_server: bool
 
     @classmethod
     def of(cls, source: Source) -> "Spelling":
@@ -51,7 +53,12 @@ class Spelling(NamedTuple):
             source.separator,
             source.skip_lines,
             source.time_zone,
+            tuple((fold(column), held) for column, held in source.times.items()),
+            bool(source.postgres),
         )
+
+    def reading(self, column: str) -> zones.Reading:
+        return zones.Reading(self.time_zone, dict(self.times).get(column), self.is_from_server)
 
 
 def check_columns(table: CdmTable, columns: Collection[str], where: object) -> None:
@@ -63,38 +70,8 @@ def check_columns(table: CdmTable, columns: Collection[str], where: object) -> N
             )
 
 
-def dated(table: CdmTable) -> list[str]:
-    return [field.column for field in table.fields.values() if field.kind == "day"]
-
-
-def shifts(
-    table: CdmTable,
-    parts: Sequence[Mapping[str, zones.Stamps]],
-    elsewhere: Callable[[], Iterable[zones.Stamps]],
-    spelling: Spelling,
-    where: object,
-) -> list[Shifts]:
-    """For each part of a table. Raises `Unreadable` if neither it nor the columns `elsewhere` can tell."""
-    found: list[Shifts] = [{} for _ in parts]
-    for column in dated(table):
-        stamps = [part.get(column) or zones.Stamps() for part in parts]
-        verdicts = zones.shifts(stamps, bool(spelling.time_zone))
-        if "unknown" in verdicts:
-            verdicts = zones.shifts([*stamps, *(each for each in elsewhere() if each.has_times)], False)
-        for of_part, shift in zip(found, verdicts, strict=False):
-            if shift == "unknown":
-                fault = (
-                    f"{table.name}.{column} has all its times at one hour in UTC, which is the next day's "
-                    "midnight further east. Give the source the hospital's `time_zone`."
-                )
-                raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}")
-            if shift:
-                of_part[column] = shift
-    return found
-
-
 def typed(
-    table: CdmTable, stored: Mapping[str, Any], spelling: Spelling, moved: Shifts, where: object
+    table: CdmTable, stored: Mapping[str, Any], spelling: Spelling, readings: Readings, where: object
 ) -> Any:
     """One batch, from its columns by name."""
     rows = max(map(len, stored.values()), default=0)
@@ -102,7 +79,7 @@ def typed(
     for name, field in table.fields.items():
         try:
             cells = stored.get(field.column, pa.nulls(rows))
-            columns[name] = _values(field, cells, spelling, moved.get(field.column))
+            columns[name] = _values(field, cells, spelling, readings)
         except reading.UNREADABLE as error:
             if field.kind == "day" and field.is_optional:
                 columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), rows)
@@ -123,13 +100,13 @@ def fault_of(table: CdmTable, name: str, error: Exception | None = None) -> str:
     return fault
 
 
-def _values(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift | None) -> Any:
+def _values(field: Field, cells: Any, spelling: Spelling, readings: Readings) -> Any:
     if cells.null_count == len(cells):
         return pa.nulls(len(cells), _TYPES[field.kind])
     if pa.types.is_dictionary(cells.type):
         cells = cells.dictionary_decode()
     if not reading.is_string(cells.type):
-        return _converted(field, cells, spelling, shift)
+        return _converted(field, cells, spelling, readings)
     cells = cells.cast(pa.string())
     if field.kind == "id":
         if not pc.ascii_is_decimal(cells).false_count:
@@ -139,12 +116,12 @@ def _values(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift | N
         return reading.as_ids(reading.blanked(cells, [*USUAL_BLANKS, *words]))
     coded = cells.dictionary_encode()  # so that each different cell is read once
     coded.dictionary.validate(full=True)
-    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, shift).take(
+    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, readings).take(
         coded.indices
     )
 
 
-def _converted(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift | None) -> Any:
+def _converted(field: Field, cells: Any, spelling: Spelling, readings: Readings) -> Any:
     """The source's codes for a blank do not apply to ids: 999 may be a patient's number."""
     if field.kind == "id":
         return reading.as_ids(cells)
@@ -156,13 +133,7 @@ def _converted(field: Field, cells: Any, spelling: Spelling, shift: zones.Shift 
         return reading.as_numbers(
             as_text(cells) if reading.is_string(cells.type) else cells, spelling.decimal
         )
-    dates = reading.as_dates(cells, spelling.date_order)
-    blanks = datetimes.as_days(datetimes.dates_among(spelling.missing, spelling.date_order))
-    in_utc = zones.in_utc(dates, cells)
-    if shift and spelling.time_zone:
-        dates = datetimes.from_typed(zones.shifted(dates, cells, spelling.time_zone, shift))
-    elif shift == "east":
-        dates = pc.add(dates, datetimes.FURTHEST_EAST)
-    fillers = pa.array([*FILLERS, *blanks.to_pylist()], pa.date32()).cast(datetimes.DATE)
-    days = datetimes.as_days(pc.if_else(pc.is_in(in_utc, fillers, skip_nulls=True), in_utc, dates))
-    return pc.if_else(pc.is_in(days, blanks), None, days)
+    written = zones.Moments(reading.as_dates(cells, spelling.date_order), zones.offsets(cells))
+    blanks = pc.floor_temporal(datetimes.dates_among(spelling.missing, spelling.date_order), unit="day")
+    read = zones.read(written, readings.get(field.column) or spelling.reading(field.column), blanks)
+    return datetimes.as_days(read.shown)

@@ -15,15 +15,17 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedeffect.data.omop import cdm, fields
+from fedeffect.data.omop import cdm, clocks, fields
 from fedeffect.data.omop.engine import Engine, quoted
 from fedeffect.data.omop.exports import is_repeated
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among, Store
-from fedeffect.data.sources import cells, datetimes, delimited, folders, zones
+from fedeffect.data.sources import cells, datetimes, delimited, folders
 from fedeffect.data.sources.files import Stamp, stamp
 from fedeffect.data.sources.readers import open_parquet, parquet_batches
 from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
+from fedeffect.data.sources.zone_evidence import Tally
+from fedeffect.data.sources.zones import Reading
 from fedeffect.study.spelling import some_of
 from fedeffect.study.table import USUAL_BLANKS, fold
 from fedeffect.support import checkpoints
@@ -82,19 +84,22 @@ class Part:
             return None
         return str(sorted(types.items()))
 
-    def batches(self, shifts: fields.Shifts) -> Iterator[Any]:
+    def batches(self, readings: fields.Readings) -> Iterator[Any]:
         """At least one."""
         for batch in self._stored():
-            yield fields.typed(self._table, batch, self._spelling, shifts, self.path)
+            yield fields.typed(self._table, batch, self._spelling, readings, self.path)
 
     @cached_property
-    def stamps(self) -> dict[str, zones.Stamps]:
-        """From all its rows, since the first may lie in one season."""
-        found = {name: zones.Stamps() for name in fields.dated(self._table) if name in self.columns}
+    def tallies(self) -> dict[str, Tally]:
+        """From all its rows, since the first may lie in one season, unless no zone is in question."""
+        found = clocks.tallies(self._table, self._spelling)
+        unsettled = found.keys() & self.columns
         for batch in self._stored():
-            for name in (name for name in found if not found[name].is_settled):
-                found[name].add(batch[name])
-            if all(each.is_settled for each in found.values()):
+            for name in sorted(unsettled):
+                clocks.count(found[name], batch[name], self._spelling)
+                if pa.types.is_date(batch[name].type) or (found[name].has_unzoned and found[name].is_empty):
+                    unsettled.remove(name)
+            if not unsettled:
                 break
         return found
 
@@ -168,7 +173,7 @@ class FileStore:
         self._source = source
         self._found: dict[str, list[Part]] = {}
         self._views: dict[str, str] = {}
-        self._shifts: dict[Path, fields.Shifts] = {}
+        self._readings: dict[Path, fields.Readings] = {}
 
     def has(self, table: cdm.CdmTable) -> bool:
         return table.name in self._files
@@ -196,25 +201,25 @@ class FileStore:
     def only(self, table: cdm.CdmTable, parts: Collection[Hashable]) -> Store:
         files = [part.path for part in self._parts(table) if part.identity in parts]
         store = FileStore(self._engine, {table.name: files}, self._source)
-        store._shifts = {file: self._shifts_of(table, file) for file in files}
+        store._readings = {file: self._readings_of(table, file) for file in files}
         return store
 
-    def _shifts_of(self, table: cdm.CdmTable, file: Path) -> fields.Shifts:
-        if file not in self._shifts:
-            stamps = [part.stamps for part in self._parts(table)]
-            found = fields.shifts(
-                table, stamps, self._all_stamps, fields.Spelling.of(self._source), self._source.path
-            )
-            self._shifts.update(zip(self._files[table.name], found, strict=True))
-        return self._shifts[file]
+    def _readings_of(self, table: cdm.CdmTable, file: Path) -> fields.Readings:
+        if file not in self._readings:
+            tallies = [part.tallies for part in self._parts(table)]
+            found = clocks.readings(table, tallies, self._all_tallies, self._source.path)
+            self._readings.update(zip(self._files[table.name], found, strict=True))
+        return self._readings[file]
 
-    def _all_stamps(self) -> Iterator[zones.Stamps]:
+    def _all_tallies(self) -> Iterator[Tally]:
         for table in filter(self.has, cdm.TABLES):
             for part in self._parts(table):
-                yield from part.stamps.values()
+                yield from part.tallies.values()
 
     def _plain_types(self, table: cdm.CdmTable, part: Part) -> str | None:
-        return None if self._shifts_of(table, part.path) else part.plain_types
+        readings = self._readings_of(table, part.path).items()
+        is_moved = any(part.tallies[name].differs(each, Reading()) for name, each in readings)
+        return None if is_moved else part.plain_types
 
     def _check_one_export(self, table: cdm.CdmTable, view: str) -> None:
         """If there are two, the oldest or the newest file is mostly repeated by others."""
@@ -261,7 +266,7 @@ class FileStore:
 
     def _copied(self, parts: Sequence[Part], name: str) -> Path:
         copy = self._engine.folder() / name
-        batches = (batch for part in parts for batch in part.batches(self._shifts[part.path]))
+        batches = (batch for part in parts for batch in part.batches(self._readings[part.path]))
         with pq.ParquetWriter(copy, next(batches).schema, use_dictionary=False) as writer:
             for batch in batches:
                 writer.write_table(batch)

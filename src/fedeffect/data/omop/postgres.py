@@ -6,12 +6,13 @@ from typing import Any, NamedTuple
 
 import pyarrow as pa
 
-from fedeffect.data.omop import cdm, fields, sources
+from fedeffect.data.omop import cdm, clocks, fields, sources
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.shelf import Parts
 from fedeffect.data.omop.tables import Among
-from fedeffect.data.sources import datetimes, zones
+from fedeffect.data.sources import datetimes
 from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.zone_evidence import Tally
 
 _CATALOGUE = """
     SELECT relname::text, attname::text, typname::text
@@ -22,23 +23,23 @@ _CATALOGUE = """
 
 _WHOLE = ("int2", "int4", "int8")
 _FLOATS = ("float4", "float8")
-_HEAD_ROWS = 1 << 14
-_DATED = ("date", "timestamp", "timestamptz")
+_ALIKE = """
+    CASE WHEN NOT isfinite(cell) THEN cell::text
+    WHEN extract(epoch FROM cell)::numeric % 900 = 0 THEN cell::text
+    ELSE concat(date_trunc('hour', cell), extract(minute FROM cell) = 59) END"""
+"""Timestamps that a `Tally` does not tell apart."""
 
 
 class _Column(NamedTuple):
     name: str  # quoted
     kind: str
 
-    def copied(self, as_instant: bool) -> str:
-        """How the server gives it. A timestamp is on the server's clock, unless it stays an instant."""
-        if self.kind in _DATED:
-            moment = f"({datetimes.WITHIN_TIME.format(self.name)})"
-            if self.kind != "timestamptz":
-                return f"{moment}::timestamp"
-            fillers = ", ".join(f"to_timestamp({86_400 * day})" for day in cdm.FILLERS)
-            unmoved = f"WHEN {self.name} IN ({fillers}) THEN {self.name} AT TIME ZONE 'UTC'"
-            return moment if as_instant else f"CASE {unmoved} ELSE {moment}::timestamp END"
+    def copied(self) -> str:
+        """How the server gives it."""
+        if self.kind == "timestamptz":
+            return datetimes.WITH_OFFSET.format(self.name)
+        if self.kind in ("date", "timestamp"):
+            return f"({datetimes.WITHIN_TIME.format(self.name)})::timestamp"
         return (
             f"{self.name}::{'int8' if self.kind in _WHOLE else self.kind if self.kind in _FLOATS else 'text'}"
         )
@@ -51,7 +52,7 @@ class SchemaStore:
         self._spelling = fields.Spelling.of(source)
         self.looked_at: set[str] = set()
         self._names: dict[str, str] = {}
-        self._stamped: dict[str, dict[str, zones.Stamps]] = {}
+        self._tallied: dict[str, dict[str, Tally]] = {}
         self._columns: dict[str, dict[str, _Column]] = {}
         cursor.execute("SET LOCAL DateStyle = ISO")
         self.state = sources.schema_state(cursor, source)
@@ -83,11 +84,10 @@ class SchemaStore:
         copy = "stored_events" if table in cdm.EVENTS.values() else f"stored_{table.name}"
         columns = self._columns[table.name]
         read = [field.column for field in table.fields.values() if field.column in self.columns(table)[0]]
-        [moved] = fields.shifts(
-            table, [self._stamps_of(table)], self._all_stamps, self._spelling, self._names[table.name]
+        [readings] = clocks.readings(
+            table, [self._tallies(table)], self._all_tallies, self._names[table.name]
         )
-        instants = moved if self._spelling.time_zone else {}
-        selected = [f"{columns[name].copied(name in instants)} AS {name}" for name in read] or ["1 AS one"]
+        selected = [f"{columns[name].copied()} AS {name}" for name in read] or ["1 AS one"]
         query = f"SELECT {', '.join(selected)} FROM {self._names[table.name]}"
         if among and (key := columns[table.fields[among.field].column]).kind in (*_WHOLE, "numeric"):
             query += f" WHERE {key.name} IN (SELECT unnest({self._array(among, key)}))"
@@ -98,7 +98,7 @@ class SchemaStore:
         while batch is not None:
             stored = dict(zip(batch.schema.names, batch.columns, strict=True))
             self._engine.append(
-                copy, fields.typed(table, stored, self._spelling, moved, self._names[table.name])
+                copy, fields.typed(table, stored, self._spelling, readings, self._names[table.name])
             )
             batch = self._engine.watched(lambda: next(reader, None), self._cursor.adbc_cancel)
         return copy
@@ -111,29 +111,30 @@ class SchemaStore:
         [(listed,)] = self._engine.rows(f"SELECT string_agg(id, ',') FROM ({ids})")
         return f"'{{{listed or ''}}}'::{'int8' if key.kind in _WHOLE else 'numeric'}[]"
 
-    def _stamps_of(self, table: cdm.CdmTable) -> dict[str, zones.Stamps]:
-        if table.name not in self._stamped:
-            self._stamped[table.name] = {
-                name: self._stamps(self._names[table.name], column)
-                for name, column in self._columns[table.name].items()
-                if name in fields.dated(table) and column.kind == "timestamptz"
-            }
-        return self._stamped[table.name]
+    def _tallies(self, table: cdm.CdmTable) -> dict[str, Tally]:
+        if table.name not in self._tallied:
+            found = clocks.tallies(table, self._spelling)
+            for name in found.keys() & self._columns[table.name].keys():
+                self._count(found[name], self._names[table.name], self._columns[table.name][name])
+            self._tallied[table.name] = found
+        return self._tallied[table.name]
 
-    def _all_stamps(self) -> Iterator[zones.Stamps]:
+    def _all_tallies(self) -> Iterator[Tally]:
         for table in filter(self.has, cdm.TABLES):
-            yield from self._stamps_of(table).values()
+            yield from self._tallies(table).values()
 
-    def _stamps(self, table: str, column: _Column) -> zones.Stamps:
-        """The first rows may settle it. If not, they may lie in one season."""
-        stamps = zones.Stamps()
-        for rows in (f"(SELECT {column.name} FROM {table} LIMIT {_HEAD_ROWS}) head", table):
-            if not stamps.is_settled:
-                distinct = f"SELECT {column.name} AS cell, count(*) AS n FROM {rows} GROUP BY 1"
-                query = f"SELECT cell::text, n FROM ({distinct} LIMIT {_HEAD_ROWS}) cells"
-                self._engine.watched(partial(self._cursor.execute, query), self._cursor.adbc_cancel)
-                stamps.add(*(each.combine_chunks() for each in self._cursor.fetch_arrow_table().columns))
-        return stamps
+    def _count(self, tally: Tally, table: str, column: _Column) -> None:
+        may_move = tally.settings.zone or tally.settings.declared
+        if column.kind in ("date", *_WHOLE) or (column.kind == "timestamp" and not may_move):
+            return
+        distinct = f"SELECT {column.name} AS cell, count(*) AS n FROM {table} GROUP BY 1"
+        query = (
+            f"SELECT {_Column('min(cell)', column.kind).copied()}, sum(n)::int8 FROM ({distinct}) cells "
+            f"GROUP BY {_ALIKE if column.kind.startswith('timestamp') else 'cell'}"
+        )
+        self._engine.watched(partial(self._cursor.execute, query), self._cursor.adbc_cancel)
+        stored, repeats = (each.combine_chunks() for each in self._cursor.fetch_arrow_table().columns)
+        clocks.count(tally, stored, self._spelling, repeats)
 
     def has_rows(self, table: cdm.CdmTable) -> bool:
         self.looked_at.add(table.name)

@@ -12,6 +12,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from fedeffect.data.sources import zone_rules
+
 DATE, TIME = pa.timestamp("us"), pa.duration("us")
 FIRST_DATE, LAST_DATE = "0001-01-01", "9999-12-31"
 """These stand for `-infinity` and `infinity`, and for any date beyond them, so such dates compare rightly."""
@@ -20,13 +22,14 @@ WITHIN_TIME = (
     f"WHEN {{0}} < DATE '{FIRST_DATE}' THEN '{FIRST_DATE}' ELSE {{0}} END"
 )
 """The same in SQL."""
-FURTHEST_EAST = pa.scalar(13 * 3600, pa.duration("s"))
+WITH_OFFSET = f"to_char({WITHIN_TIME}, 'YYYY-MM-DD HH24:MI:SS.USOF')"
+"""PostgreSQL's `timestamptz` on the server's clock. The driver would give UTC."""
 
 _TICKS = {"s": 1, "ms": 10**3, "us": 10**6}  # in a second
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _MONTH = rf"(?:{'|'.join(_MONTHS)})[a-z]*\.?"
 _CLOCK = r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?(?: ?[ap]m)?"
-_ZONE = r" ?(?:z|utc|gmt|[-+]\d\d(?::?\d\d)?)"
+_ZONE = r" ?(?:z|utc|gmt|[-+]\d\d(?::?\d\d(?::\d\d)?)?)"
 ZONED = rf"({_CLOCK})({_ZONE})$"
 _DAYS = (
     r"\d{4}[-/.]\d\d?[-/.]\d\d?",
@@ -68,8 +71,16 @@ def from_typed(cells: Any) -> Any:
             seconds = int(offset[1] + "60") * (60 * int(offset[2]) + int(offset[3]))
             cells = pc.add(cells.view(pa.timestamp(cells.type.unit)), pa.scalar(seconds, pa.duration("s")))
         else:
-            cells = pc.local_timestamp(cells)
+            return _on_clock(cells.view(pa.timestamp(cells.type.unit)).cast(DATE, safe=False), zone)
     return cells.cast(DATE, safe=False)
+
+
+def _on_clock(instants: Any, zone: str) -> Any:
+    try:
+        ahead = zone_rules.ahead(zone, instants.view(pa.int64()).fill_null(0).to_numpy())
+    except (KeyError, ValueError):
+        raise pa.ArrowInvalid(f"No time zone is called {zone}") from None
+    return pc.add(instants, pa.array(ahead, TIME))
 
 
 def _within_time(cells: Any) -> Any:

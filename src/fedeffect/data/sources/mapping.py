@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedeffect.data.sources import datetimes, identifier_names, zones
+from fedeffect.data.sources import datetimes, identifier_names, zone_evidence, zones
 from fedeffect.data.sources.cells import UNREADABLE, is_string
 from fedeffect.data.sources.inference import TypeTally
 from fedeffect.data.sources.readers import RowRange, is_number, read_parts
@@ -45,12 +45,11 @@ class MappedSource:
         source: Source,
         coded: Collection[str] = (),
         expected: Collection[str] = (),
-        keeps_zones: bool = False,
     ) -> None:
         """The `coded` columns are read as if they were under `text`, but need not be there.
 
         A text file's first row is its header if it has one of the `expected` names, whatever lies below.
-        If it `keeps_zones`, instants that are on several clocks each get a column of their offsets.
+        Instants that are on several clocks each get a column of their offsets.
         """
         self._source, self._coded = source, set(coded)
         self._expected = {*expected, *map(fold, source.header)}
@@ -65,10 +64,10 @@ class MappedSource:
         self._tallies: dict[str, TypeTally] = {}
         self._converted: set[str] = set()
         self._untyped: set[str] = set()
-        self._keeps_zones = keeps_zones
-        self._clocks: dict[str, zones.ClockTally] = {}
+        self._times = {fold(name): held for name, held in source.times.items()}
+        self._clocks: dict[str, zone_evidence.Tally] = {}
+        self._findings: dict[str, zone_evidence.Finding] = {}
         self._instants: list[str] = []
-        self._shifted: dict[str, zones.Shift] = {}
         self.problems: dict[str, str] = {}
         """Why a column cannot be used, with no patient's value. The other columns still can be."""
         self.identifying: set[str] = set()
@@ -81,21 +80,17 @@ class MappedSource:
 
         Text is taken for numbers or dates wherever it looks like them. If later cells show that to have
         been wrong, as among codes such as 12 and 12a, `consume` is called again, and must start afresh.
-        So it is if the table's instants turn out to be on several clocks, or not on the hospital's.
+        So it is if the table's instants turn out to be on several clocks, or to be dates.
         """
         result = consume(self._parts(keep_blank_rows))
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
         worded = {name for name, tally in self._tallies.items() if tally.is_text}
-        self._clocks = {
-            name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)
-        }
-        if not self._shifted:
-            self._shifted, others_stay = zones.shifts_in_table(self._clocks, bool(self._source.time_zone))
-            if self._shifted:
-                self._clocks = {name: zones.ClockTally(is_apart=others_stay) for name in self._shifted}
-                return self.read(consume, keep_blank_rows)
-        self._instants = zones.on_several_clocks(self._clocks)
-        if self._instants or (worded & self._converted) - self.problems.keys():
+        clocks = {name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)}
+        self._findings = {name: zone_evidence.weigh(each) for name, each in clocks.items()}
+        readings = {name: each.reading for name, each in self._findings.items()}
+        self._instants = zone_evidence.on_several_clocks(clocks, readings)
+        have_moved = any(each.differs(readings[name], each.settings) for name, each in clocks.items())
+        if have_moved or self._instants or (worded & self._converted) - self.problems.keys():
             self._text |= worded
             return consume(self._parts(keep_blank_rows))
         return result
@@ -103,9 +98,9 @@ class MappedSource:
     def origins(self) -> dict[str, Origin]:
         """Once the table has been read."""
         found = {name: Origin(scale=float(factor)) for name, factor in self._scale.items()}
-        for name, tally in self._clocks.items():
-            if tally.has_times and tally.stated <= {0}:
-                found[name] = Origin(clock="UTC" if tally.stated else "unstated")
+        for name, (_, doubt) in self._findings.items():
+            if doubt:
+                found[name] = Origin(clock=doubt.kind, shift=doubt.shift, minute=doubt.minute)
         return dict(sorted(found.items()))
 
     def _parts(self, keep_blank_rows: bool) -> Iterator[MappedColumns]:
@@ -141,6 +136,8 @@ class MappedSource:
             found = [np.zeros(0, np.intp)]
             for start, given in _with_starts(part.column(position)):
                 cells = self._clean(name, given, self._tally(name), recode=False)
+                if cells.type == datetimes.DATE and len(self._blank_dates):
+                    cells = self._moments(name, cells, given).shown
                 is_blank = _is_blank(cells)
                 if is_blank.true_count:
                     rows = start + np.flatnonzero(is_blank.to_numpy(zero_copy_only=False))
@@ -151,24 +148,25 @@ class MappedSource:
         return suspects
 
     def _column(self, name: str, pieces: Iterator[Any], blank_rows: NDArray[np.intp]) -> Iterator[Any]:
-        if name.removeprefix(AS_OFFSETS) in self._shifted:
-            pieces = map(partial(self._on_own_clock, name), pieces)
+        own = name.removeprefix(AS_OFFSETS)
         for start, given in _with_starts(pieces):
-            cells = self._clean(name, given, self._tallies.get(name))
-            if cells.type == datetimes.DATE and self._keeps_zones and not self._instants:
-                self._clocks.setdefault(name, zones.ClockTally()).add(cells, given)
+            cells = self._clean(own, given, self._tallies.get(own) if own == name else self._tally(own))
+            if cells.type == datetimes.DATE:
+                read = self._moments(own, cells, given, is_counted=own not in self._findings)
+                cells = read.shown if own == name else read.offsets
             if len(blank_rows):
                 cells = cells.filter(~np.isin(np.arange(start, start + len(cells)), blank_rows))
             yield cells
 
-    def _on_own_clock(self, name: str, given: Any) -> Any:
-        own = name.removeprefix(AS_OFFSETS)
-        dates, shift = self._clean(own, given, self._tally(own)), self._shifted[own]
-        if dates.type != datetimes.DATE:
-            return dates
-        if own != name and shift == "east":
-            return zones.eastern_offsets(dates, given)
-        return zones.shifted(dates, given, self._source.time_zone, shift)
+    def _moments(self, name: str, dates: Any, given: Any, is_counted: bool = False) -> zones.Moments:
+        source, found = self._source, self._findings.get(name)
+        settings = zones.Reading(source.time_zone, self._times.get(name), bool(source.postgres))
+        written = zones.Moments(dates, zones.offsets(given))
+        read = zones.read(written, found.reading if found else settings, self._blank_dates)
+        if is_counted:
+            filled = written._replace(shown=pc.if_else(read.shown.is_valid(), dates, None))
+            self._clocks.setdefault(name, zone_evidence.Tally(settings)).add(filled)
+        return read
 
     def _positions(self, header: list[str]) -> dict[str, int]:
         own = [_column_name(name) for name in header]
@@ -181,7 +179,7 @@ class MappedSource:
         dropped = {*_SAVED_INDEXES, *renamed.values()}
         positions = {name: position for position, name in enumerate(own) if name not in dropped}
         positions |= {ours: own.index(theirs) for ours, theirs in renamed.items()}
-        for name in {*self._text, *self._codes, *self._scale} - {IDENTIFIER, *positions}:
+        for name in {*self._text, *self._codes, *self._scale, *self._times} - {IDENTIFIER, *positions}:
             raise _unknown("column in the source's settings", name, positions)
         usual = (
             []
@@ -207,8 +205,6 @@ class MappedSource:
     def _clean(self, name: str, cells: Any, tally: TypeTally | None, recode: bool = True) -> Any:
         if name.startswith(AS_IDENTIFIER):
             return self._identifiers(cells, name in self._untyped)
-        if name.startswith(AS_OFFSETS):
-            return cells if cells.type == zones.MINUTES else zones.offsets(cells)
         if problem := problem_of(cells.type):
             return self._set_aside(name, problem, cells)
         try:
@@ -233,7 +229,7 @@ class MappedSource:
                 return self._set_aside(name, "holds codes too long for its numbers. Save them as text", cells)
             return texts
         elif datetimes.is_moment(cells.type):
-            cells = self._blanked_moments(datetimes.from_typed(cells))
+            cells = datetimes.from_typed(cells)
         else:
             cells = self._blanked(cells) if is_number(cells.type) else self._inferred(name, cells, tally)
         if name not in self._scale:
@@ -256,9 +252,7 @@ class MappedSource:
         if read is None:
             return pa.DictionaryArray.from_arrays(coded.indices, levels, safe=False)
         self._converted.add(name)
-        return (self._blanked(read) if is_number(read.type) else self._blanked_moments(read)).take(
-            coded.indices
-        )
+        return (self._blanked(read) if is_number(read.type) else read).take(coded.indices)
 
     def _identifiers(self, cells: Any, untyped: bool) -> Any:
         """A column as identifiers. Numeric codes for blanks do not apply: 999 may be a patient's number."""
@@ -289,14 +283,6 @@ class MappedSource:
         rounded = to_precision(numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
         is_code = np.isin(rounded, to_precision(np.array(self._blank_numbers)))
         return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
-
-    def _blanked_moments(self, cells: Any) -> Any:
-        """A date under `missing`, such as 9999-12-31, is a blank in a column of dates too, at any time of
-        that day."""
-        if cells.type != datetimes.DATE or not len(self._blank_dates):
-            return cells
-        days = pc.floor_temporal(cells, unit="day")
-        return pc.if_else(pc.or_(*(pc.is_in(each, self._blank_dates) for each in (cells, days))), None, cells)
 
     def _recoded(self, name: str, texts: Any) -> Any:
         """A listed code comes before `missing`, and "" stands for an empty cell of any type."""

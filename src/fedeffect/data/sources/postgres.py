@@ -7,7 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from fedeffect.data.sources.datetimes import WITHIN_TIME
+from fedeffect.data.sources.datetimes import WITH_OFFSET, WITHIN_TIME
 from fedeffect.data.sources.source import Source, TableError, TableLocked, Verdict, optional
 
 _TOKEN = re.compile(
@@ -28,7 +28,7 @@ _CASTS = {
     "timetz": "{0}::time",
     "date": WITHIN_TIME,
     "timestamp": WITHIN_TIME,
-    "timestamptz": f"to_char({WITHIN_TIME}, 'YYYY-MM-DD HH24:MI:SS.USOF')",  # the driver would give UTC
+    "timestamptz": WITH_OFFSET,
 }
 _AS_GIVEN = ("bool", "int2", "int4", "int8", "float4", "float8", "time", "bytea")
 _ARRAY = "NULL::int4[]"  # no study can use an array, and the driver cannot read them all

@@ -66,7 +66,7 @@ def read_parts(
     if path.is_dir():
         return _named(_parquet_folder(path, files(source), source), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
-        return _named(iter([_ParquetFile(path, {}, bool(source.time_zone))]), source)
+        return _named(iter([_ParquetFile(path, {})]), source)
     if is_text(path):
         return _gathered(delimited.read_cells(path, source, keep_blank_rows, expected), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
@@ -150,8 +150,8 @@ def _gathered(batches: Iterable[Any], typed: bool = True) -> Iterator[RowRange]:
 class _ParquetFile:
     """Read a column at a time, so that pieces are long and memory is small however wide the table is."""
 
-    def __init__(self, path: Path, partition: Mapping[str, str | None], has_zone: bool) -> None:
-        """Spark's INT96 states no zone. If the hospital has stated its own, it is taken to be in UTC."""
+    def __init__(self, path: Path, partition: Mapping[str, str | None]) -> None:
+        """Spark's INT96 states no zone, but is in UTC."""
         self._file, self._threads = pa.OSFile(str(path)), threading.local()
         self._path = path
         self._metadata = pq.read_metadata(self._file)
@@ -164,9 +164,7 @@ class _ParquetFile:
         self._labels = sorted(labels - _not_in_a_dictionary(self._metadata, labels))
         self._constants = {name: partition[name] for name in sorted(partition.keys() - set(schema.names))}
         self._numbers = {each.name for each in schema if is_number(each.type)}
-        self._in_utc = {
-            each.path for each in self._metadata.schema if has_zone and each.physical_type == "INT96"
-        }
+        self._in_utc = {each.path for each in self._metadata.schema if each.physical_type == "INT96"}
         self._nested = {each.name for each in schema if pa.types.is_nested(each.type)}
         self._decoded_chunks: dict[str, list[Any]] = {}
         decoded = set(schema.names) - self._numbers - set(self._labels)
@@ -291,4 +289,4 @@ def _parquet_folder(folder: Path, files: Sequence[Path], source: Source) -> Iter
     if "repeated parts" not in source.accept:
         folders.check_runs(files, partial(_is_identifier, source))
     for file in files:
-        yield _ParquetFile(file, folders.partition(file.relative_to(folder)), bool(source.time_zone))
+        yield _ParquetFile(file, folders.partition(file.relative_to(folder)))

@@ -30,6 +30,7 @@ LossKind = Literal[
     "absent tables",
     "repeated parts",
 ]
+TimesHeld = Literal["as written", "instants", "dates and instants"]
 
 
 class TableError(ValueError):
@@ -79,6 +80,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     """The faults of its tables that the hospital has looked into, and says are harmless."""
     time_zone: str | None = None
     """The hospital's, on whose clock timestamps that state a zone are read."""
+    times: dict[str, TimesHeld] = field(default_factory=dict)
+    """What a column of timestamps holds, where its cells cannot tell. Instants with no zone are in UTC."""
     extract_date: datetime.date | None = None
 
     encoding: str = "utf-8"

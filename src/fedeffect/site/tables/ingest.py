@@ -32,7 +32,7 @@ _WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # judgements; journal/small-runs.md h
 
 def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotManifest, object]:
     """Also gives the signature of the rows that were read, if the source is a query."""
-    mapped = MappedSource(source, keeps_zones=True)
+    mapped = MappedSource(source)
     try:
         spilled = mapped.read(partial(_spill, scratch, pool))
     except (Damaged, MemoryError, TableError):
