@@ -53,8 +53,8 @@ class View(Protocol):
 
     def count(self, prefix: str) -> int: ...
 
-    def newest_since(self, position: int) -> Iterator[tuple[str, bytes]]:
-        """The records that a view at `position` lacked, from the last that was added."""
+    def records_since(self, position: int) -> Iterator[tuple[str, bytes]]:
+        """The records that a view at `position` lacked, in the order that this replica added them."""
 
     def lacks(self, key: str) -> NoReturn:
         """Reports that a record which an earlier view held has gone. The replica stops, as damaged."""

@@ -172,10 +172,10 @@ class StoreView:
     def count(self, prefix: str) -> int:
         return self.rows.select(f"select count(*) {_IN_RANGE}", *self._range(prefix))[0][0]
 
-    def newest_since(self, position: int) -> Iterator[tuple[str, bytes]]:
-        clause = "from record where position > ? and position <= ? and +key >= ? order by position desc"
-        for last in range(self.position, position, -(at_once := 8)):
-            page = self.rows.records(clause, max(last - at_once, position), last, _FIRST_KEY)
+    def records_since(self, position: int) -> Iterator[tuple[str, bytes]]:
+        clause = "from record where position > ? and position <= ? and +key >= ? order by position"
+        for after in range(position, self.position, at_once := 32):
+            page = self.rows.records(clause, after, min(after + at_once, self.position), _FIRST_KEY)
             yield from ((record.key, record.value) for record in page)
 
     def lacks(self, key: str) -> NoReturn:

@@ -13,8 +13,6 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import DiskFull
 
-_CONFIRMED = "confirmed/"
-
 
 class ColdStart:
     def __init__(self, components: Components) -> None:
@@ -27,7 +25,7 @@ class ColdStart:
     def _is_open(self) -> bool:
         fork, view = self._ledger.fork, self._ledger_cache.view
         return self._settled != fork and all(
-            view.get(key + fork) is None for key in (records.WATCHED, _CONFIRMED)
+            view.get(key + fork) is None for key in (records.WATCHED, records.CONFIRMED)
         )
 
     async def is_in_doubt(self, caller: Identity, *, is_marked: bool) -> bool:
@@ -39,7 +37,7 @@ class ColdStart:
             if not self._is_confirmed_by(caller, is_marked):
                 return True
             with suppress(DiskFull):
-                await self._ledger.create(_CONFIRMED + fork, b"")
+                await self._ledger.create(records.CONFIRMED + fork, b"")
         self._settled = fork
         self._callers.clear()
         return False

@@ -58,7 +58,7 @@ def has_served(home: Home) -> bool:
 
 
 def list_prefix(home: Home) -> str:
-    return f"network/{network_name(home)}/"
+    return f"{records.NETWORKS}{network_name(home)}/"
 
 
 def stored_list(prefix: str, view: ledger.View) -> Network | None:

@@ -1,35 +1,32 @@
 """Makes it loud when the ledger has gone back in time without a restore, as it does if most disks are old.
 
 No coordinator can tell that by itself, but members have seen how far the ledger had got. So each answer has a
-mark that names the latest record whose loss would matter, and members send their last mark back.
+mark that sums up the `history` so far, and members send their last mark back.
 
     marks/ERA/secret   seals the marks, so that a member can neither read one nor make one up
     marks/ERA/notice   goes with each mark, for a ledger that has gone back to before the secret was made
-    marks/ERA/lost/HASH     a mark whose record has gone, so nobody serves while the ledger lacks that
+    marks/ERA/lost/HASH     a mark that showed a loss, so nobody serves while the ledger lacks its records
     marks/ERA/RANK/notice   that of an era that has gone, which the next restore must outrank
 
 A restore begins a new era, in which the marks of earlier ones mean nothing.
 """
 
+import asyncio
 import logging
 import secrets
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from contextlib import suppress
-from typing import NamedTuple
 
 from cachetools import LRUCache
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
-from msgspec import json, msgpack
+from msgspec import msgpack
 
 from fedeffect.coordinator.cluster.eras import MARKS, Eras, era_in, original_of
-from fedeffect.coordinator.services.series import SERIES
-from fedeffect.coordinator.state import records
+from fedeffect.coordinator.cluster.history import History, Mark
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.exact.message import sha256
-from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
-from fedeffect.ledger.record import fingerprint_of
-from fedeffect.wire.network_api import Revocation
+from fedeffect.ledger import DiskFull, Ledger, Unavailable
 
 log = logging.getLogger(__name__)
 
@@ -40,29 +37,17 @@ LOST = (
 )
 
 
-class _Mark(NamedTuple):
-    key: str
-    fingerprint: bytes
-    voters: int
-    listed: str = ""
-    """The key of the latest list of coordinators. Homes write a lost list again, so any as late will do."""
-
-    def is_in(self, view: View) -> bool:
-        if self.listed and _last_key(view, self.listed.rpartition("/")[0] + "/") < self.listed:
-            return False
-        return (value := view.get(self.key)) is not None and fingerprint_of(value) == self.fingerprint
-
-
 class Marks:
     def __init__(self, ledger: Ledger, ledger_cache: LedgerCache, eras: Eras, list_prefix: str) -> None:
         self._ledger, self._ledger_cache, self._eras = ledger, ledger_cache, eras
         self._list_prefix = list_prefix
-        self._mark: _Mark | None = None
+        self._mark: Mark | None = None
+        self._history, self._loading = History("", list_prefix), asyncio.Lock()
         self._prefix, self._notice = "", b""
         self._cipher: AESSIV | None = None
-        self._checked: LRUCache[str, bool] = LRUCache(CHECKED_MARKS)
+        self._checked: LRUCache[tuple[str, str], bool] = LRUCache(CHECKED_MARKS)
         self._position, self._latest = 0, ""
-        self._lost: set[_Mark] = set()
+        self._lost: set[Mark] = set()
 
     async def check(self, text: str | None) -> None:
         """Raises `Unavailable` if this mark, or any other, has shown a loss."""
@@ -70,30 +55,27 @@ class Marks:
             cipher = await self._current_cipher()
         except DiskFull:  # no mark of this era has been given yet, and reads need no room
             return
-        if text and text not in self._checked:
+        await self._note_start()
+        if text and (case := (self._ledger.fork, text)) not in self._checked:
             sealed, _, notice = text.partition(".")
             if (mark := _unsealed(cipher, sealed)) is None:
                 await self._judge_era(notice.encode(errors="replace"))
-            elif not mark.is_in(self._ledger_cache.view):
+            elif not self._history.has(mark, self._ledger_cache.view):
                 await self._judge(mark)
-            self._checked[text] = True
+            self._checked[case] = True
         self.latest()
 
     def latest(self) -> str:
         """The mark for an answer, if this era has one. Raises `Unavailable` once a loss is known."""
         if self._cipher and (view := self._ledger_cache.view).position > self._position:
-            reported = (msgpack.decode(value, type=_Mark) for _, value in view.scan(self._prefix + "lost/"))
+            reported = (msgpack.decode(value, type=Mark) for _, value in view.scan(self._prefix + "lost/"))
             # An old disk may have missed a record, and have reported that as it caught up with the others.
-            self._lost = {mark for mark in (*self._lost, *reported) if not mark.is_in(view)}
-            mark = self._mark
-            for key, value in view.newest_since(self._position):
-                if key == self._prefix + "notice":
-                    break
-                if _matters(key, value):
-                    mark = _Mark(key, fingerprint_of(value), len(self._ledger.mesh.voters))
-                    break
-            if mark and (mark := mark._replace(listed=_last_key(view, self._list_prefix))) != self._mark:
-                sealed = urlsafe_b64encode(self._cipher.encrypt(msgpack.encode(mark), None))
+            self._lost = {mark for mark in (*self._lost, *reported) if not self._history.has(mark, view)}
+            self._history.read(view)
+            is_noted = not self._history.missing_start(self._ledger.fork)
+            if is_noted and (mark := self._history.mark()) and mark != self._mark:
+                content = msgpack.encode(mark._replace(voters=len(self._ledger.mesh.voters)))
+                sealed = urlsafe_b64encode(self._cipher.encrypt(content, None))
                 self._mark, self._latest = mark, (sealed + b"." + self._notice).decode()
             self._position = view.position
         if self._lost:
@@ -111,16 +93,31 @@ class Marks:
                 notice = await self._ledger.create(prefix + "notice", notice)
                 await self._ledger_cache.sync()
             await self._eras.note(notice, self._ledger.status().network)
-            if self._cipher is None or self._prefix != prefix:
-                self._prefix, self._cipher, self._position, self._lost = prefix, AESSIV(secret), 0, set()
-                self._notice, self._mark, self._latest = self._eras.repeat(notice), None, ""
+            async with self._loading:
+                if self._cipher is None or self._prefix != prefix:
+                    await (history := History(prefix, self._list_prefix)).load(view)
+                    self._prefix, self._cipher, self._history = prefix, AESSIV(secret), history
+                    self._notice, self._mark, self._latest = self._eras.repeat(notice), None, ""
+                    self._position, self._lost = 0, set()
         return self._cipher
 
-    async def _judge(self, mark: _Mark) -> None:
-        if mark.is_in(view := await self._ledger_cache.sync()):
+    async def _note_start(self) -> None:
+        """This comes before any call is served, and so before any write that could hide a loss."""
+        if not self._history.missing_start(fork := self._ledger.fork):
             return
-        if view.get(mark.key) is None and mark.key in view.added_since(0):
-            view.lacks(mark.key)  # only this store's index has lost it
+        view = await self._ledger_cache.sync()
+        self._history.read(view)
+        if fork == self._ledger.fork and (record := self._history.missing_start(fork)):
+            with suppress(DiskFull):  # members then keep the marks that they have
+                await self._ledger.create(*record)
+                await self._ledger_cache.sync()
+
+    async def _judge(self, mark: Mark) -> None:
+        if self._history.has(mark, view := await self._ledger_cache.sync()):
+            return
+        for key in filter(None, (mark.key, mark.start, mark.decision)):
+            if view.get(key) is None and key in view.added_since(0):
+                view.lacks(key)  # only this store's index has lost it
         await self._stop(mark)
 
     async def _judge_era(self, notice: bytes) -> None:
@@ -132,9 +129,9 @@ class Marks:
         own, original = era_in(self._notice), original_of(notice)
         if original != original_of(self._notice) and (era.rank > own.rank or era.name == own.name):
             await self._ledger.create(f"{self._prefix}{era.rank}/notice", notice)
-            await self._stop(_Mark(f"marks/{era.name}/notice", original, era.voters))
+            await self._stop(Mark(f"marks/{era.name}/notice", original, era.voters))
 
-    async def _stop(self, mark: _Mark) -> None:
+    async def _stop(self, mark: Mark) -> None:
         if mark.voters < self._ledger.mesh.majority:
             log.error("a member was served by an old disk alone; look for `set-aside-*` in the data folders")
             return
@@ -144,20 +141,7 @@ class Marks:
         await self._ledger.create(f"{self._prefix}lost/{sha256(value := msgpack.encode(mark))}", value)
 
 
-def _last_key(view: View, prefix: str) -> str:
-    return max(view.keys(prefix), default="")
-
-
-def _matters(key: str, value: bytes) -> bool:
-    """Old disks write the other records by themselves, and the latest disks may yet take their place."""
-    if key.startswith(records.STAGES):
-        return records.decode_stage(value).state != "pending"
-    if key.startswith(records.REVOKED):
-        return json.decode(value, type=Revocation).reason != records.RESTATED
-    return key.startswith((records.STUDIES, SERIES, records.SITES, records.DECISIONS, records.EXPORTS))
-
-
-def _unsealed(cipher: AESSIV, text: str) -> _Mark | None:
+def _unsealed(cipher: AESSIV, text: str) -> Mark | None:
     with suppress(InvalidTag, ValueError):
-        return msgpack.decode(cipher.decrypt(urlsafe_b64decode(text), None), type=_Mark)
+        return msgpack.decode(cipher.decrypt(urlsafe_b64decode(text), None), type=Mark)
     return None

@@ -44,7 +44,7 @@ STILL_MISSING = (
     "A revocation is still missing: the sites had heard of more than this authority knows. Use a later copy "
     "of it. If there is none, add --accept-loss, check `network members` at once, and revoke again."
 )
-_WITNESS, _AGAIN = "witness/", "/again"
+_AGAIN = "/again"
 
 
 class _Restored(msgspec.Struct, frozen=True):
@@ -117,7 +117,7 @@ class Restores:
         """Notes what an exchange shows, once its entries are in the ledger."""
         news, tally = {}, exchange.tally
         if tally and tally.era == self._era and tally.revocations:
-            news[f"{_WITNESS}{self._era}/{tally.revocations}/{site}"] = b""
+            news[f"{records.WITNESSES}{self._era}/{tally.revocations}/{site}"] = b""
         if self._restored and tally and tally.era != self._era:
             news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
         if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
@@ -140,7 +140,7 @@ class Restores:
 
     async def until_witnessed(self) -> None:
         """Waits a little, until most sites, or all that are online, have heard of every revocation."""
-        prefix, give_up_at = f"{_WITNESS}{self._era}/{len(self._roster.revoked)}/", now() + TELLING_S
+        prefix, give_up_at = f"{records.WITNESSES}{self._era}/{len(self._roster.revoked)}/", now() + TELLING_S
         while now() < give_up_at:
             members, view = self._roster.members(), await self._ledger_cache.sync()
             unaware = members.keys() - {key.removeprefix(prefix) for key in view.keys(prefix)}

@@ -44,8 +44,8 @@ SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
 DECISIONS, TURNS, RESTORED = "decision/", "turn/", "restored/"
 BATCHES, COMMITTEES = "batch/", "committee/"
-RENEWED, WATCHED = "renewed/", "watched/"
-LISTS = "lists/"
+RENEWED, WATCHED, WITNESSES, CONFIRMED = "renewed/", "watched/", "witness/", "confirmed/"
+LISTS, NETWORKS = "lists/", "network/"
 RESTATED = "Revoked before a restore."
 """The reason of a revocation that a coordinator has written again, from its home."""
 
