@@ -56,10 +56,11 @@ and never held five analysts who shared the campaign "padded in the other arm".
 
 The OMOP weeks are now charged a real summary's cost, which is higher than the earlier replays' was. The one hold is the busiest analyst's 34th study of the week, which reaches 4.0 of her own limit in a cohort of 18 patients.
 Five analysts who share any of the 32 flat campaigns of the tests are held just when they were.
+On real nodes, with hospitals of 150, 600 and 600 rows, nine analysts ran 60 studies with and without `age < 90`. All published, where 0.5.0 held the 44th.
 
 ## What it costs
 
-- Analysts who act together can pass for chance: by a condition that two patients meet, one in each arm, or by a washout of a common outcome that only she has had *before*. The open parts still hold them, but later.
+- Analysts who act together can pass for chance: by a condition that two patients meet, one in each arm, or by a washout of a common outcome that only she has had *before*. The open parts still hold them, but later. Of five hospitals, one held such a washout after 39 studies by two analysts, or 20 by five, where it was 9.
   Each is still held at her own limit as soon as before.
 - The site is not told if its sums were opened apart, as a discordant site's are, or if the same studies were run without it.
 - A check that is over the limit runs four regressions for one.
