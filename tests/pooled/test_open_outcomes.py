@@ -78,7 +78,6 @@ def test_two_subgroups_of_the_same_patients_have_one_effect():
     assert found["old"].estimate == found["over_seventy"].estimate
 
 
-@known("P16: the allowance for short follow-up ignores how little time is missing")
 def test_follow_up_that_ends_a_day_before_the_horizon_still_gives_a_useful_interval():
     sites = hospitals(0, [4000])
     (site,) = sites.columns.values()

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from fedeffect.combining.totals.batches import Noisy
+from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
@@ -16,7 +16,7 @@ from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import Measure
+from fedeffect.messages.score.plan import CURVE_EDGES, CURVE_POINTS, Measure
 from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
 
@@ -36,6 +36,8 @@ _MANY_NOISES = 5.0
 _UNSHARED = 0.5  # at most, of the sampling variance of two estimates of one risk from the same rows
 FEW_EVENT_FREE = 0.05  # an arm with a smaller share of such patients has next to no follow-up to lack
 _MANY_EVENT_FREE = 0.15
+_MOST_LATE_RISE = 5.0
+"""In the last few days, events are taken to come at most so many times as fast as before."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,9 @@ class Reading:
         # Any of those who were last seen with no event could have had it by the horizon.
         course = self.course(measure.plan.headline if measure.is_restated else measure)
         unseen = shortness * (1.0 if course is None else float(course.unseen().max()))
+        if self._time_unseen < 1 and not self._own_shortness(measure):
+            seen = found.arms.values + _SURE * np.sqrt(np.diag(found.arms.covariance))
+            unseen = min(unseen, _MOST_LATE_RISE * max(float(seen.max()), 0.0) * self._time_unseen)
         below, above = found.allowances
         return replace(found, allowances=(below + unseen, above + unseen))
 
@@ -207,6 +212,23 @@ class Reading:
         if is_short.any() and (course := self.course(self.totals.plan.headline)):
             return _left_to_follow(course, is_short)
         return float(is_short.any())
+
+    @cached_property
+    def _time_unseen(self) -> float:
+        """If each arm followed most of those with no event into the horizon's last tenth: what share
+        of it they may lack on average. Otherwise it is 1."""
+        parts = added(self.totals.batches, "last seen", "followed", "time at risk")
+        if parts is None:
+            return 1.0
+        last_seen, followed, lived = parts
+        late = total(last_seen.values[-2:], 0) - _MANY_NOISES * np.sqrt(total(last_seen.variances[-2:], 0))
+        if (late <= np.maximum(total(followed.values, 0), 0.0) / 2).any():
+            return 1.0
+        middles = (np.arange(CURVE_POINTS - 1) + 0.5) / CURVE_POINTS  # for those who left earlier
+        ends = np.append(middles, [1.0, 1.0])[:, None]
+        noise = np.sqrt(total(ends * ends * last_seen.variances, 0) + lived.variances)
+        lacked = total(ends * last_seen.values, 0) - lived.values + 2 * _SURE * noise
+        return float(np.clip((lacked / late).max(), 0.0, CURVE_EDGES[0]))
 
     def _own_shortness(self, measure: Measure) -> float:
         """The same, for an outcome or subgroup whose follow-up runs out while the headline's goes on."""
