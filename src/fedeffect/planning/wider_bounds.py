@@ -19,6 +19,7 @@ from fedeffect.study.outcomes import continuous_outcomes
 
 _NEIGHBOURS = 3
 """So many bins together must surely hold more patients than a small cell."""
+_NEAR = 2  # bins
 _SURE, _LIKELY = 4.0, 2.0  # standard deviations of the noise
 
 
@@ -55,9 +56,15 @@ def _widened(outcome: Outcome, counts: Floats, variance: float, possible: Bounds
 
 
 def _bins_to_hold(counts: Floats, variance: float) -> int:
-    """Up to the furthest bin that likely has patients, and surely has many together with its neighbours."""
+    """Up to the furthest bin that likely has patients, and surely has many together with its neighbours.
+
+    Intervals allow for a few who are cut near the bound, but not for far ones, so those need only be sure.
+    """
     least = least_sure(_NEIGHBOURS * variance, _SURE)
+    sure = np.maximum(_SURE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
     for last in np.flatnonzero(counts > _LIKELY * math.sqrt(variance))[::-1].tolist():
-        if total(counts[: last + 1][-_NEIGHBOURS:]) >= least:
+        together = np.add.accumulate(counts[last::-1][:_NEIGHBOURS])
+        far = together[: max(last + 1 - _NEAR, 0)]
+        if together[-1] >= least or (far >= sure[: len(far)]).any():
             return int(last) + 1
     return 0

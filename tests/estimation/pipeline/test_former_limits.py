@@ -35,7 +35,7 @@ def test_twenty_costly_patients_in_a_large_site_are_within_the_bounds():
     assert bounds_of({"s": {"treated": 1.0 * (place < 400), "days": days}})[1] > days.max()
 
 
-@known("values that too few patients share are cut, so that the noise cannot show them")
+@known("W31: values that too few patients share are cut, so that the noise cannot show them")
 def test_two_extreme_outcomes_stay_in_the_mean():
     ratios = []
     for cost in 1e7 * np.arange(1, 41):

@@ -81,6 +81,17 @@ def test_a_few_far_patients_move_neither_the_bounds_nor_the_width(changes, far):
     assert found.standard_error < 1.3 * usual.standard_error
 
 
+def test_fifteen_far_costs_mostly_count_in_full():
+    def is_covered(seed):
+        random = np.random.default_rng(seed)
+        treated, days = random.random(500) < 0.5, random.lognormal(0, 1, 500)
+        days[np.flatnonzero(treated)[:15]] = 130 * random.lognormal(0, 0.15, 15)
+        found = run({"s": {"treated": treated, "days": days}}, covariates=[]).estimate.effect
+        return covers(found, days[treated].mean() - days[~treated].mean())
+
+    assert sum(map(is_covered, range(40))) >= 24
+
+
 def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():
     """As in the outside case divisor_of_three_terms_cut."""
     sites = wards(*[2500] * 16)

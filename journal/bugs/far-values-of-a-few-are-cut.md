@@ -1,0 +1,18 @@
+# Far values of under twenty patients were cut in silence (W31)
+
+**Found by** [a simulation](../outcomes-measured-again.md#w31). **It is partly open.**
+
+**Cause.** The Census widened a default bound only for 20 patients, so that no small cell could show. But an analyst who declares bounds sees the same patients anyway. What the default must hide is one or two.
+
+**Fix.** Values over four times as far out as the bound need only pass four deviations of the noise: 10 patients in one bin, or 14 in two. By arithmetic, noise alone does that in under one study of 1,000.
+
+Each cell is how many of 20 intervals held the rows' own difference, before; after.
+
+| Far patients | 5 | 10 | 13 | 15 | 20 |
+|---|--:|--:|--:|--:|--:|
+| Of 500 | 0; 1 | 1; 4 | 2; 11 | 5; 17 | 19; 19 |
+| Of 5,000 | 0; 0 | 0; 6 | 3; 12 | 19; 20 | 20; 20 |
+
+**What is left.** Ten or fewer are mostly still cut with no warning. An interval can span them only if some count shows them. Counts with noise of 1.5 would show about seven, at nearly three times the cost to each far patient. That was not built. `test_a_few_far_patients_move_neither_the_bounds_nor_the_width` asks that eight stay hidden.
+
+**Tests.** `test_fifteen_far_costs_mostly_count_in_full`, and the expected failure `test_two_extreme_outcomes_stay_in_the_mean`.
