@@ -26,6 +26,35 @@ Four more things were needed.
 
 A wrong turn: at first a timed outcome's counts for its hazards overwrote those for its risks, and an arm's risk covered 2 times in 8.
 
+## Results
+
+Three sites have 8,000 patients each. Visits follow a power law, up to 300, unless a row says otherwise. Each cell is the mean width over 0.5.0's, in 8 draws. A star marks where 0.5.0 was over one pooled standard error off on average, and this version under half of one.
+
+| World | Headline | Subgroup | Secondary | Risk or hazard ratio | A site | A profile |
+|---|--:|--:|--:|--:|--:|--:|
+| Binary, all alike | 0.98 | 0.89 | 0.99 | 0.96 | 0.99 | 0.89 |
+| The frequent are sicker | 1.04 | 1.03 | 1.09* | 0.98* | 1.11 | 0.84 |
+| Continuous, with a subgroup far from the mean | 0.98 | 0.81 | | | 0.98 | 0.69 |
+| The same, sicker, and a large effect | 0.94 | 0.87 | | | 1.04 | 0.77 |
+| Timed | 0.99 | 1.02 | 1.10 | 1.03 | 0.93 | 0.77 |
+| Log-normal visits | 0.86 | 0.91 | 0.96 | 0.90 | 1.08 | 0.88 |
+| 150 have 60 rows, and are harmed | 1.20* | 1.31* | 1.51* | 1.27* | 1.41* | 1.21* |
+
+Twenty other shapes of study had 4 draws each, among them clusters, missing outcomes, trimming and unsealed sites. Most were within a tenth of 0.5.0. They led to three more changes.
+
+| Found | Change |
+|---|---|
+| A site with one row a patient was 1.4 to 2 times as wide | It says so, and gets the least limits: 0.6 to 1.0 |
+| A rare outcome's subgroups were twice as wide, since the guessed variance took a patient's rows to move together | The guess takes at most two usual weights: 1.0 |
+| With 30 rows for nearly everyone, all was 1.7 times as wide | The usual patient has at most 20 rows again, as in 0.5.0 |
+
+## What is left
+
+- Where patients have lasting differences that no covariate explains, and keep their treatment, intervals are three times as wide as 0.5.0's, which covered. That is the sampling error of a mean over rows, and it is no less with the noise off.
+- Sites that stop short, and proxies, were 1.4 and 1.15 times as wide. We did not separate that from other changes since 0.5.0.
+- A few patients are still cut: see [W62](bugs/a-handful-of-frequent-patients.md).
+- One study in 120 set a sound site apart, where 0.5.0 set none.
+
 ## What it costs
 
 - One more pass over the cohort, or two, where the old second Census needed no models. Each further outcome is summed over all rows. Studies with no frequent patients keep their bytes.

@@ -1,6 +1,6 @@
 # With a long tail of stays, noise doubles the intervals
 
-**Found by** a tester of [the fix for frequent patients](../frequent-patients.md) (`skewed_row_counts_drown_in_noise`, P39). 0.5.0 did not have it. **It is fixed only for the main outcome's differences, where frequent patients are like the rest.** Where they are sicker, a tester found the headline three to eight times as wide as without noise (`frequent_patients_widen_binary_headline`).
+**Found by** a tester of [the fix for frequent patients](../frequent-patients.md) (`skewed_row_counts_drown_in_noise`, P39). 0.5.0 did not have it. **[A rehearsal](../limits-by-rehearsal.md) has since replaced the fix below.** Where frequent patients are sicker, a tester found the headline three to eight times as wide as without noise (`frequent_patients_widen_binary_headline`).
 
 **Cause.** The least noise leaves room for four times the last doubling of rows that surely has patients. A smooth tail always reaches a far doubling, though few rows lie there.
 
@@ -31,4 +31,4 @@ These are 30 draws of 30,000 patients, of whom some have 60 rows. Each cell is b
 
 In the tester's two worlds, noise now widens the headline by 4% and 3%, where it had doubled it.
 
-**Tests.** `test_a_long_tail_of_stays_costs_little_width`, and the expected failure `test_nor_does_it_widen_a_secondary_outcome`.
+**Tests.** `test_a_long_tail_of_stays_costs_little_width`, `test_nor_does_it_widen_a_secondary_outcome` and `test_noise_widens_no_difference_by_much_where_frequent_patients_are_sicker`.

@@ -9,8 +9,10 @@ from msgspec import UNSET, structs
 from scipy.special import expit
 
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
+from fedeffect.messages.score.plan import LEAST_NOISE
 from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.planning.rehearsed import rehearsed
@@ -18,6 +20,7 @@ from fedeffect.planning.score_plan import Counted
 from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
+from tests.estimation.pipeline.wards import on_some_draws, rows_of
 from tests.pooled import test_frequent_patients as frequent
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.scoring.test_sensitivity import beyond_the_limit, exact_sums
@@ -126,3 +129,33 @@ def test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients():
     plan = structs.replace(plan, repeats=structs.replace(plan.repeats, swings=UNSET))
     headline = rehearsed(plan, Counted(rehearsal_layout(plan), []), is_whole=False).headline
     assert headline.most_members > 300 and headline.score_furthest.min() > 300
+
+
+def test_a_site_with_one_row_a_patient_has_no_noise_for_the_others_frequent_patients():
+    sites = {"single": visits(are_sicker=False, patients=200), "repeating": visits(are_sicker=False)}
+    del sites["single"]["patient_id"]
+    finished = Hospitals(sites).run(STUDY | {"outcome": "bleed", "outcome_type": "binary"})
+    asked = PooledScore.read(finished.request)
+    single, repeating = (asked.own_plan(finished.summaries[site]).headline for site in sites)
+    rows = np.array(single.whom.rows)
+    assert single.score_noise == pytest.approx(math.sqrt(2) * LEAST_NOISE * rows.sum() / rows)
+    assert repeating.most_members > 100
+
+
+def test_dozens_of_rows_for_every_patient_cost_little_width():
+    random = np.random.default_rng(0)
+    patient = np.arange(600).repeat(random.geometric(1 / 60, 600))
+    drug, bleed = random.random((2, len(patient))) < [[0.4], [0.15]]
+    site = {"patient_id": patient, "age": random.normal(65, 12, len(patient)), "drug": drug, "bleed": bleed}
+    study = {"treatment": "drug", "outcome": "bleed", "outcome_type": "binary", "covariates": ["age"]}
+    assert Hospitals({"only": site}).run(study).estimate.standard_error < 0.0075
+
+
+@on_some_draws("thirty_frequent_patients_confound: no site may name a value that so few patients have")
+def test_a_confounder_that_thirty_frequent_patients_have_is_adjusted_for():
+    for random in map(np.random.default_rng, range(10)):
+        site = frequent.admissions(random, 24_000, 30 / 24_000, 60, favoured=2.0)
+        site["bleed"] = random.random(len(site["age"])) < 0.15 + 0.5 * site["dialysis"]
+        site["dialysis"] = 4.0 * site["dialysis"]
+        thirds = {f"site_{at}": rows_of(site, site["patient_id"] % 3 == at) for at in range(3)}
+        assert errors(Hospitals(thirds).run(frequent.STUDY | {"features": 4}).estimate.effect, 0) < 3

@@ -113,7 +113,7 @@ def sums_layout(request: Message) -> Layout:
     header = header_of(request)
     if header.step == "learn":
         return learner_request(request).layout
-    if header.step == "census" and header.totals:
+    if header.step == "census" and header.totals and header.totals.is_rehearsal:
         return rehearsal_layout(header.totals)
     if header.step == "census":
         assert header.encoding is not None

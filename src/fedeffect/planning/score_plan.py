@@ -118,6 +118,8 @@ def score_plan(
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),
     )
+    if plan.has_frequent_patients:  # the rehearsal finds what room they need, beyond that of a usual patient
+        plan = replace(plan, rows_each=tidy([counted_each])[0])
     return replace(header, encoding=encoding), _with_course(plan, counted) if question.follow_up else plan
 
 

@@ -177,7 +177,7 @@ def test_noise_hardly_moves_the_effect_on_a_well_predicted_outcome():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="400 rows cannot show so small a residual through noise"
+    strict=True, raises=AssertionError, reason="P19: noise hides so small a residual in 400 rows"
 )
 def test_an_outcome_that_the_covariates_nearly_fix_keeps_its_narrow_interval():
     sites = wards(400)

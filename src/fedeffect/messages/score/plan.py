@@ -115,7 +115,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     populations: tuple[PopulationPlan, ...]
     outcomes: tuple[OutcomePlan, ...]
     rows_each: Annotated[float, Meta(ge=1)] = 1.0
-    """The mean number of a patient's rows."""
+    """The mean number of a patient's rows, in which a frequent patient has only `census.MOST_ROWS`."""
     repeats: Repeats | UnsetType = UNSET
     rows_in_cluster: float = 0.0
     """The mean number of a cluster's rows, if the study names a column of clusters."""
