@@ -9,6 +9,6 @@
 **Fix.** Each site refits the propensity on both sides of such a subgroup, on three indices: the shared log odds, the prognosis, and the chance of being in the subgroup. The scaling stays, and makes up for what a tiny site cannot fit.
 What the refit moved corrects the contrast with the rest, and is an allowance for profiles. The script now gives -0.47 and -0.48. It costs such a study a further pass over the rows.
 
-**Still open** (W67). The models of censoring do not see the subgroup. No fix was tried.
+The models of censoring still did not see the subgroup (W67), so [a second set of models](../subgroup-models.md) has since replaced the refit.
 
-**Tests.** `test_it_may_go_with_a_covariate`, and the expected failure `test_its_column_may_predict_censoring`.
+**Test.** `test_it_may_go_with_a_covariate`.

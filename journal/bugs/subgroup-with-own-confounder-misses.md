@@ -1,6 +1,6 @@
 # Two gaps in a subgroup's own weights
 
-**Found by** a tester of [the refit](subgroup-tied-to-covariate-stays-confounded.md). 0.5.0 is worse in both. **Both are only partly fixed.**
+**Found by** a tester of [the refit](subgroup-tied-to-covariate-stays-confounded.md). 0.5.0 is worse in both. What follows fixed both only in part. [A second set of models](../subgroup-models.md) has since replaced it.
 
 **A covariate that confounds only inside the subgroup** gave -0.35 for -0.5 (`subgroup_with_own_confounder_misses`). None of the three indices followed it, so the refit now has every covariate's line too, with a tight prior.
 The script passes, but at -0.43 and -0.42, which is still over two standard errors off (W67). Sound studies of 900 rows are 2% narrower to 5% wider than with no refit.

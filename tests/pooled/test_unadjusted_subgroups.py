@@ -118,8 +118,11 @@ def test_its_follow_up_may_stop_short_of_a_late_harm():
         "days": np.minimum(day, lost),
     }
     study = STUDY | {"outcome_type": "survival", "follow_up": {"time": "days", "horizon": 90}}
-    estimate = Hospitals({"only": site}).run(study | {"subgroups": {"new": "recent = 1"}}).estimate
-    assert estimate.subgroups["new"].low < np.exp(-90 / 400) < estimate.subgroups["new"].high
+    finished = Hospitals({"only": site}).run(study | {"subgroups": {"new": "recent = 1"}})
+    (outside,), (inside,) = (finished.predict(MemoryTable.of({"recent": [each]})) for each in (0.0, 1.0))
+    for found in (finished.estimate.subgroups["new"], inside):
+        assert found.low < np.exp(-90 / 400) < found.high
+    assert width(outside) < 0.1
 
 
 def test_its_column_may_confound_a_study_with_proxies():

@@ -62,7 +62,7 @@ def test_a_sealed_total_has_a_subgroup_with_thirty_in_each_arm_and_never_one_wit
         assert released(redrawn(draw), a=range(60), b=range(100, 121)) == {"a"}
 
 
-@known("a sealed total needs more patients than a site did in 0.4.0")
+@known("R6: a sealed total needs more patients than a site did in 0.4.0")
 def test_a_sealed_total_has_a_subgroup_with_twenty_one_in_each_arm():
     for draw in range(8):
         assert released(redrawn(draw), a=range(42), b=range(100, 121)) == {"a"}

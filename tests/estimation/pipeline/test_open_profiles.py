@@ -33,7 +33,7 @@ def ripple_coverage(rows, seed=7):
     return np.mean(list(map(covers, found, truths)))
 
 
-@known("too few rows fall in each cell of a grid of three modifiers")
+@known("W16: too few rows fall in each cell of a grid of three modifiers")
 def test_a_ripple_in_three_modifiers_is_covered():
     assert ripple_coverage(6000) > 0.9
 
@@ -93,7 +93,7 @@ def test_a_subgroup_that_no_site_can_release_does_not_widen_other_profiles():
     assert np.median([*map(widening, range(5))]) < 1.5
 
 
-@pytest.mark.xfail(strict=False, reason="with 50 treated patients in the subgroup, about 87% of draws cover")
+@pytest.mark.xfail(strict=False, reason="W15: with 50 treated in the subgroup, about 93% of draws cover")
 def test_a_small_subgroups_effect_does_not_pass_for_a_modifiers():
     def is_covered(seed):
         sites, random = wards(*[1500] * 12, seed=seed), np.random.default_rng(seed)

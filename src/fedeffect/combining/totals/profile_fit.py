@@ -161,7 +161,15 @@ class ProfileFit:
 
     def beyond_usual_allowance(self) -> Floats:
         reading = self.sums.reading.given_subgroups
-        return beyond_usual_allowance(reading, self.sums.scores, self.places, self.values)
+        plan = reading.totals.plan
+        unfollowed = np.zeros(len(self.values))
+        for trait, bins in self.bins.items():
+            if trait.column is None:
+                further = reading.unfollowed(plan.subgroups()[trait.source]) - reading.unfollowed(
+                    plan.headline
+                )
+                unfollowed = np.maximum(unfollowed, further * (bins == trait.bins(np.ones(1, np.int16))))
+        return unfollowed + beyond_usual_allowance(reading, self.sums.scores, self.places, self.values)
 
     def _too_fine(self) -> Floats:
         """A jump has as much variance beyond the last wave as in the last octave, and in far less space."""

@@ -50,19 +50,22 @@ class Reading:
 
     def contrast(self, measure: Measure) -> Contrast | None:
         found = self.while_followed(measure)
-        if found is None or measure.what.kind != "survival":
+        if found is None or not (unseen := self.unfollowed(measure)):
             return found
-        shortness = max(self._shortness, self._own_shortness(measure))
-        if not shortness:
-            return found
-        # Any of those who were last seen with no event could have had it by the horizon.
+        below, above = found.allowances
+        return replace(found, allowances=(below + unseen, above + unseen))
+
+    def unfollowed(self, measure: Measure) -> float:
+        """If follow-up stops short, any who were last seen with no event could have had it by the horizon."""
+        shortness = max(self._shortness, self._own_shortness(measure)) * (measure.what.kind == "survival")
+        if not shortness or (arms := self.totals.means(measure)) is None:
+            return 0.0
         course = self.course(measure.plan.headline if measure.is_restated else measure)
         unseen = shortness * (1.0 if course is None else float(course.unseen().max()))
         if self._time_unseen < 1 and not self._own_shortness(measure):
-            seen = found.arms.values + _SURE * np.sqrt(np.diag(found.arms.covariance))
+            seen = arms.values + _SURE * np.sqrt(np.diag(arms.covariance))
             unseen = min(unseen, _MOST_LATE_RISE * max(float(seen.max()), 0.0) * self._time_unseen)
-        below, above = found.allowances
-        return replace(found, allowances=(below + unseen, above + unseen))
+        return unseen
 
     def while_followed(self, measure: Measure) -> Contrast | None:
         """With the allowances of a figure that does not need patients to have reached the horizon."""
