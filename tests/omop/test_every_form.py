@@ -407,3 +407,32 @@ def test_evenings_in_utc_are_asked_about_and_then_keep_their_day(tmp_path, folde
         path=str(folder), time_zone=zone, times={} if stated else {"condition_start_date": "instants"}
     )
     assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version
+
+
+@pytest.mark.parametrize(
+    ("name", "encoding", "above"),
+    [
+        ("{}_outpatient.csv", "utf-16", ""),
+        ("{}_outpatient.csv", "utf-8", "Conditions\n\n"),
+        ("{}_outpatient.csv", "utf-8", None),
+        ("{}_outpatient.txt", "utf-8", ""),
+        ("{}_outpatient.xlsx", "cp500", ""),
+        ("{}_outpatient.csv.zip", "cp500", ""),
+        ("{}_outpatient/rows.csv", "utf-8", ""),
+        ("outpatient_{}.csv", "utf-8", ""),
+    ],
+)
+def test_no_file_that_may_hold_a_table_s_rows_is_passed_over(
+    tmp_path, database, clean, name, encoding, above
+):
+    folder = database.write(tmp_path / "cdm")
+    text = database.table(CONDITIONS).to_pandas().to_csv(index=False, header=above is not None)
+    (folder / f"{CONDITIONS}_outpatient").mkdir()
+    (folder / f"{CONDITIONS}_outpatient" / "README").write_text("From the clinics")
+    (folder / f"{CONDITIONS}_counts.csv").write_text("year,records\n2020,12\n")
+    (folder / f"{CONDITIONS}.csv.zip").write_bytes(b"PK")
+    (folder / f"make_{CONDITIONS}.sql").write_text(f"SELECT {', '.join(cdm.COLUMNS[CONDITIONS])} FROM x")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+    (folder / name.format(CONDITIONS)).write_text((above or "") + text, encoding)
+    with pytest.raises(Unreadable, match="outpatient"):
+        cdm.compiled(folder, tmp_path)

@@ -222,3 +222,26 @@ def test_a_shuffled_second_export_is_known_however_long(tmp_path):
     rows = pd.DataFrame({"charges": np.random.default_rng(0).random(700_000), "campus": "main"})
     with pytest.raises(TableError, match="exported twice"):
         snapshot_of(export(tmp_path / "t", rows, rows.sample(frac=1, random_state=0)))
+
+
+@pytest.mark.parametrize("files", [3, 4])
+def test_a_second_export_is_refused_though_each_file_has_its_own_name(tmp_path, files):
+    (folder := tmp_path / "t").mkdir()
+
+    def write(day, files):
+        rows = people().drop(columns="patient_id").assign(exported=day).sample(frac=1, random_state=day)
+        for at in range(files):
+            rows[at::files].to_parquet(folder / f"{day}{at:031}.parquet", index=False)
+
+    write(1, 4)
+    assert snapshot_of(folder).rows == 4000
+    write(2, files)
+    with pytest.raises(TableError, match="exported twice"):
+        snapshot_of(folder)
+
+
+@pytest.mark.parametrize("text", ["", "\r\n", ",,\n"])
+def test_an_empty_file_is_called_empty(tmp_path, text):
+    (tmp_path / "t.csv").write_text(text)
+    with pytest.raises(TableError, match="is empty"):
+        snapshot_of(tmp_path / "t.csv")

@@ -14,7 +14,9 @@ _NAMES = {table.name: table for table in cdm.TABLES}
 _NAMED = re.compile(f"({'|'.join(sorted(_NAMES, reverse=True))})(?![a-z])(.*)")
 _NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  # macOS names a copy "x 2"
 _ARCHIVES = {"zip", "7z", "bz2", "xz", "zst", "lz4", "gz", "tar", "tgz"}
+_OTHER_FORMATS = {"xls", "xlsx", "sas7bdat", "xpt", "dta", "sav", "rds", "feather", "orc", "avro"}
 _DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
+_LOOKED_INTO = 4  # files of another folder, at least, since some may be notes
 
 
 def is_omop(folder: Path) -> bool:
@@ -29,6 +31,10 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
     for path in sorted(folder.iterdir()):
         if found := _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower()):
             named.setdefault(found[1], {})[path] = found[2]
+        elif found := _NAMED.search(_SUFFIX.sub("", path.name).lower()):
+            rest = found.string.replace(found[1], "")
+            if not (path.name[0] in "._~" or _NAMES[found[1]].is_vocabulary or _is_marked_old(rest)):
+                _check_other(found[1], path)
     tables = {name: files for name, endings in named.items() if (files := _files(folder, name, endings))}
     for table in (cdm.PERSON, cdm.PERIOD):
         if table.name not in tables:
@@ -54,16 +60,19 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     for path in sorted(endings.keys() - {*places}):
         if path not in readable:
             stem, *packing = re.split(r"\.(?=[a-z]|7z)", endings[path])
-            is_piece = re.fullmatch(r"\.([ct]sv|parquet)\.(\d+|a[a-z])", endings[path]) or (
-                _ARCHIVES.intersection(packing[-1:])
-                and _NUMBERED.fullmatch(stem)
-                and not _DATED.search(stem)
-                and stem not in map(endings.get, places)
-            )
-            if is_piece or (not places and endings[path].startswith(".")):
-                raise Unreadable(f"{path} cannot be read as the table {name}. Save it as Parquet or CSV.")
+            is_piece = re.fullmatch(r"\.([ct]sv|parquet)\.(\d+|a[a-z])", endings[path])
+            is_other = not (stem in map(endings.get, places) or _DATED.search(stem) or _is_marked_old(stem))
+            is_other &= bool(_NUMBERED.fullmatch(stem)) or not _NAMES[name].is_vocabulary
+            is_closed = (_ARCHIVES | _OTHER_FORMATS).intersection(packing[-1:])
+            if is_piece or (is_other and is_closed) or (not places and endings[path].startswith(".")):
+                raise Unreadable(
+                    f"{path} cannot be read as the table {name}. Save it as Parquet or CSV. If it is no "
+                    "part of that table, move it, or begin its name with an underscore."
+                )
+            if is_other:
+                _check_other(name, path)
         elif not (places and (_NAMES[name].is_vocabulary or _is_marked_old(endings[path]))):
-            _check_other(name, path, tuple(map(stamp, _within(path)[:1])))
+            _check_other(name, path)
     files = []
     for path in places:
         if not (within := _within(path)):
@@ -104,9 +113,15 @@ def _within(path: Path) -> list[Path]:
 
 
 @lru_cache(maxsize=256)
-def _check_other(name: str, path: Path, first: tuple[Stamp, ...]) -> None:
+def _may_hold(name: str, file: Stamp) -> bool:
     needed = {field.column for field in _NAMES[name].fields.values() if not field.is_optional}
-    if first and needed and needed <= folders.names_in(Path(first[0].path)):
+    needed -= {key.lower() for key in folders.partition(Path(file.path))}
+    return bool(needed) and folders.may_have_columns(Path(file.path), needed)
+
+
+def _check_other(name: str, path: Path) -> None:
+    files = _within(path)
+    if any(_may_hold(name, stamp(file)) for file in files[:: max(len(files) // _LOOKED_INTO, 1)]):
         raise Unreadable(
             f"{path} has the columns of the table {name}. If it is a part of it, put all the parts in a "
             f"folder named {name}. If not, move it, or begin its name with an underscore."

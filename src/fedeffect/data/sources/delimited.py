@@ -191,6 +191,9 @@ def _find_header(
 ) -> tuple[int, list[str]]:
     """The line on which the header ends, and the header: the first row that names most of the columns."""
     start, is_placed = source.skip_lines or 0, source.skip_lines is not None
+    if not "".join(lines[start:]).strip(f"{_SEPARATORS} \r\n"):
+        below = " below its `skip_lines`" * bool(start)
+        raise (Unreadable if lines else TableError)(f"{path} is empty{below}, and has no header row.")
     rows = list(csv.reader(lines[start:], delimiter=separator))
     width = max((sum(bool(cell.strip()) for cell in row) for row in rows), default=0)
     reader = csv.reader(lines[start:], delimiter=separator)
@@ -201,7 +204,7 @@ def _find_header(
             if not (is_named or {*names} & {*expected}) and headers.is_a_row(row, rows[at + 1 :]):
                 break
             return start + reader.line_num, row
-    raise (Unreadable if lines else TableError)(
+    raise Unreadable(
         f"{path} has no header row of column names. Add one, or set `skip_lines`. Its first row looks "
         f"like a patient's values. {headers.IF_A_HEADER}"
     )

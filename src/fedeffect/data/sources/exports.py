@@ -29,10 +29,11 @@ def is_repeated(earlier: _Run, later: _Run, is_identifier: Callable[[str], bool]
     runs = earlier, later
     try:
         names = _names([*earlier, *later])
-        alike = _overlapping(runs, names[:_COLUMNS])
+        stamps = _stamps(earlier[0], later[-1], names[:_COLUMNS])
+        alike = _overlapping(runs, [name for name in names[:_COLUMNS] if name not in stamps])
         if not alike or not _share_rows(_counts(runs, [*alike])):
             return False
-        return not (any(map(is_identifier, names)) and _are_observed_afresh(runs, names, alike))
+        return not (any(map(is_identifier, names)) and _are_observed_afresh(runs, names, alike, stamps))
     except (ValueError, EOFError):  # which its reader will explain
         return False
 
@@ -47,7 +48,9 @@ def _share_rows(counts: NDArray[np.float64]) -> bool:
     return bool(len(more) > _LEAST_SHARED and np.mean(np.square(more - fewer) / (more + fewer)) < 0.25)
 
 
-def _are_observed_afresh(runs: Sequence[_Run], names: list[str], alike: dict[str, list[Keys]]) -> bool:
+def _are_observed_afresh(
+    runs: Sequence[_Run], names: list[str], alike: dict[str, list[Keys]], stamps: set[str]
+) -> bool:
     """Whether one column sets the runs apart, and most of another's events are not repeated.
 
     So it is with matched controls, or the same patients' next quarter. A second export keeps its events.
@@ -58,7 +61,7 @@ def _are_observed_afresh(runs: Sequence[_Run], names: list[str], alike: dict[str
     for name in names:
         before, after = (_head(run, [name])[name] for run in runs)
         old, new = _hashes(before), _hashes(after)
-        if not np.isin(old, new).any():
+        if name in stamps or not np.isin(old, new).any():
             is_apart = True
         elif not (_counts_up(before) or _counts_up(after)):
             values, counts = np.unique(old, return_counts=True)
@@ -76,6 +79,14 @@ def _names(files: _Run) -> list[str]:
         [each.name for each in pq.read_schema(file) if not problem_of(each.type)] for file in files
     )
     return sorted(set(first).intersection(*rest), key=first.index)
+
+
+def _stamps(oldest: Path, newest: Path, names: list[str]) -> set[str]:
+    """The columns that have one value in the oldest file, and another in the newest."""
+    heads = [_head([file], names) for file in (oldest, newest)]
+    filled = (name for name in names if all(head[name] for head in heads))
+    values = {name: np.concatenate([np.unique(_hashes(head[name])) for head in heads]) for name in filled}
+    return {name for name, each in values.items() if len(each) == 2 and each[0] != each[1]}
 
 
 def _overlapping(runs: Sequence[_Run], names: list[str]) -> dict[str, list[Keys]]:

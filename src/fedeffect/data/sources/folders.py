@@ -6,7 +6,7 @@ import os
 import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -80,10 +80,14 @@ def check_runs(files: Sequence[Path], is_identifier: Callable[[str], bool]) -> N
     for file in sorted(files, key=os.path.getmtime):
         if (run := _RUN.search(file.name)) and not is_text(file):
             runs.setdefault(file.parent, {}).setdefault(run[0], []).append(file)
-    for *earlier, later in islice((each.values() for each in runs.values() if len(each) > 1), _MOST_COMPARED):
-        if any(is_repeated(each, later, is_identifier) for each in (earlier[0], *earlier[1:][-1:])):
+    for beside in islice(([*each.values()] for each in runs.values() if len(each) > 1), _MOST_COMPARED):
+        # DuckDB names each file afresh, so one export may be any number of these runs.
+        cuts = sorted({1, len(beside) // 2, len(beside) - 1})
+        pairs = [([*chain(*beside[:cut])], [*chain(*beside[cut:])]) for cut in cuts]
+        pairs += [(each, beside[-1]) for each in (beside[0], beside[-2]) if len(beside) > 2]
+        if any(is_repeated(*pair, is_identifier) for pair in pairs):
             raise Unreadable(
-                f"{later[0]} repeats most of the rows of an older file beside it, as when a table is "
+                f"Files in {beside[0][0].parent} repeat most of the rows of older ones, as when a table is "
                 "exported twice to one folder. Empty the folder, and export it once. If all its rows are "
                 'current, add `accept = ["repeated parts"]` to [source].'
             )
@@ -116,17 +120,24 @@ def _first_lines(file: Path) -> list[bytes]:
         return opened.read(_ENDING_BYTES).splitlines()
 
 
-def names_in(file: Path) -> set[str]:
-    """The words of its header, in lower case. A file that is no table has none."""
+def may_have_columns(file: Path, needed: set[str]) -> bool:
+    """Unless it shows other names, in any encoding and on any of its first lines."""
     import pyarrow.parquet as pq
 
+    if is_text(file) or file.suffix.lower() in (".txt", ".dat", ".psv", ".tab"):
+        try:
+            lines = [
+                line.replace(b"\0", b"").decode("ascii", "ignore").lower() for line in _first_lines(file)
+            ]
+        except (EOFError, gzip.BadGzipFile, zlib.error):
+            return True
+        rows = [*filter(None, (re.findall(r"\w+", line) for line in lines))]
+        is_headless = is_text(file) and any(sum(map(str.isdigit, row)) > len(needed) for row in rows[:1])
+        return is_headless or any(needed <= {*row} for row in rows)
     try:
-        header = (
-            str(_first_lines(file)[0], errors="replace") if is_text(file) else str(pq.read_schema(file).names)
-        )
-    except (ValueError, IndexError, EOFError):
-        return set()
-    return set(re.findall(r"\w+", header.lower()))
+        return needed <= {name.strip().lower() for name in pq.read_schema(file).names}
+    except ValueError:
+        return file.suffix.lower() in PARQUET_SUFFIXES
 
 
 def partition(path: Path) -> dict[str, str | None]:
