@@ -1,7 +1,7 @@
 """Records that a study needs are used, or else a loss that could move the answer leaves the site out."""
 
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -334,3 +334,24 @@ def test_a_lone_site_whose_absent_table_held_many_outcomes_is_asked(tmp_path):
     (tmp_path / "cdm" / "observation.parquet").unlink()
     with suppress(NotEstimable):
         assert (vetted(tmp_path / "cdm", tmp_path).read("bleed", 0, 1500) == 1).sum() == events
+
+
+@pytest.mark.parametrize("are_ids_broken", [False, True])
+def test_a_regional_registry_is_told_from_broken_ids_by_the_days_on_which_people_leave(
+    tmp_path, are_ids_broken
+):
+    database, draw = cdm.Database(), random.Random(0)
+    for person in range(3000):
+        day0, fate = draw.randrange(500), draw.choice(["dies", "leaves", "stays"])
+        end = LAST_DAY if fate == "stays" else day0 + draw.randrange(2, 400)
+        records = (
+            (cdm.TARGET if person % 2 else cdm.COMPARATOR, day0),
+            (cdm.BLEED, draw.randrange(day0 + 1, end)),
+        )
+        database.patient(person, *records)
+        database.rows[PERIODS][-1] = (*database.rows[PERIODS][-1][:2], end)
+        if fate == "dies":
+            database.rows["death"].append((person + 10**6 * (are_ids_broken and person % 4 < 2), end))
+    database.rows["death"] += [(10**7 + each, draw.randrange(LAST_DAY)) for each in range(3000)]
+    with pytest.raises(NotEstimable, match="deaths of nobody") if are_ids_broken else nullcontext():
+        assert vetted(database, tmp_path).rows == 3000

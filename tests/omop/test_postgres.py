@@ -325,9 +325,9 @@ def test_new_people_need_no_deaths_but_the_old_keep_theirs(server, tmp_path):
     assert cohorts.compiled(design, open_policy()).rows == 600
 
 
-def refreshed_without(server, tmp_path, absent):
-    """The cohort once half as many people again are added, with no rows in one table."""
-    source = loaded(server, schema := f"no_{absent}", hospitals.hospital(0, 600)[0])
+def grown_without(server, tmp_path, absent, schema):
+    """The cohorts once half as many people again are added, with no rows in one table."""
+    source = loaded(server, schema, hospitals.hospital(0, 600)[0])
     cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
     personal = [f"{schema}.{name}" for name, columns in cdm.COLUMNS.items() if "person_id" in columns]
     execute(
@@ -342,7 +342,12 @@ def refreshed_without(server, tmp_path, absent):
     cohorts.compiled(design, open_policy())
     personal.remove(f"{schema}.{absent}")
     execute(server, *(f"INSERT INTO {name} TABLE {name}_new" for name in personal))
-    return cohorts.compiled(design, open_policy())
+    return cohorts
+
+
+def refreshed_without(server, tmp_path, absent):
+    cohorts = grown_without(server, tmp_path, absent, f"no_{absent}")
+    return cohorts.compiled(design_of(parse_study(cdm.STUDY)), open_policy())
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W69: they look like living people")
@@ -368,3 +373,39 @@ def test_midnights_in_utc_are_dates_on_a_server_in_any_zone(server, tmp_path):
         execute(server, f"ALTER ROLE utc_dates SET TimeZone = '{zone}'")
         for stated in (None, zone):
             assert cdm.compiled(replace(source, time_zone=stated), tmp_path).version == plain
+
+
+def test_deaths_that_few_of_the_sample_have_are_measured_whole(server, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedeffect.data.omop.reach._PEOPLE", 60)
+    source = loaded(server, "few_dead", hospitals.hospital(0, 600)[0])
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    execute(
+        server,
+        "TRUNCATE few_dead.death",
+        "INSERT INTO few_dead.death (person_id, death_date) SELECT person_id, date '2090-01-01' "
+        "FROM few_dead.person WHERE person_id % 4 = 0",
+    )
+    cohorts.compiled(design, open_policy())
+    execute(server, "DELETE FROM few_dead.death WHERE person_id >= 420")
+    with pytest.raises(TableError, match="unfinished: the table death"):
+        cohorts.compiled(design, open_policy())
+
+
+def test_a_table_that_was_emptied_and_half_loaded_in_no_order_is_waited_for(server, tmp_path):
+    source, name = loaded(server, "refilled", hospitals.hospital(0, 600)[0]), "refilled.condition_occurrence"
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    whole = cohorts.compiled(design, open_policy()).version
+    half = f"INSERT INTO {name} SELECT * FROM {name}_all WHERE hashint8(person_id)"
+    execute(server, f"CREATE TABLE {name}_all AS TABLE {name}", f"TRUNCATE {name}", f"{half} > 0")
+    with pytest.raises(TableError, match="unfinished"):
+        cohorts.compiled(design, open_policy())
+    execute(server, f"{half} <= 0")
+    assert cohorts.compiled(design, open_policy()).version == whole
+
+
+def test_a_study_of_death_waits_for_new_people_s_deaths(server, tmp_path):
+    cohorts = grown_without(server, tmp_path, "death", "undying")
+    assert cohorts.compiled(design_of(parse_study(cdm.STUDY)), open_policy()).rows == 600
+    fatal = cdm.study(outcome="fatal", concepts={"fatal": {"death": True}})
+    with pytest.raises(TableError, match="unfinished: the table death"):
+        cohorts.compiled(design_of(parse_study(fatal)), open_policy())

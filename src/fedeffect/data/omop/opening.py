@@ -26,6 +26,7 @@ def opened(
     with (_schema if source.postgres else _files)(source, allowance, spill) as (running, store, state):
         tables = Extracts(store, running, shelf, copies) if shelf and state else Tables(store)
         tables.state = state
+        tables.storage = store.storage if isinstance(store, SchemaStore) else {}
         yield running, tables
 
 

@@ -15,7 +15,9 @@ from fedeffect.data.sources.source import Source, TableError
 from fedeffect.data.sources.zone_evidence import Tally
 
 _CATALOGUE = """
-    SELECT relname::text, attname::text, typname::text
+    SELECT relname::text, attname::text, typname::text, concat(relfilenode, (
+        SELECT min(pg_relation_filenode(inhrelid)::int8) FROM pg_inherits WHERE inhparent = pg_class.oid
+    ))
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
         JOIN pg_attribute ON attrelid = pg_class.oid JOIN pg_type ON pg_type.oid = atttypid
     WHERE nspname = $1 AND relkind IN ('r', 'v', 'm', 'p', 'f') AND attnum > 0 AND NOT attisdropped"""
@@ -51,6 +53,7 @@ class SchemaStore:
         self._cursor = cursor
         self._spelling = fields.Spelling.of(source)
         self.looked_at: set[str] = set()
+        self.storage: dict[str, str] = {}
         self._names: dict[str, str] = {}
         self._tallied: dict[str, dict[str, Tally]] = {}
         self._columns: dict[str, dict[str, _Column]] = {}
@@ -159,11 +162,12 @@ class SchemaStore:
     def _list(self, schema: str, tables: list[cdm.CdmTable]) -> None:
         self._cursor.execute(_CATALOGUE, (schema,))
         wanted = {table.name for table in tables}
-        for table, column, kind in self._cursor.fetchall():
+        for table, column, kind, storage in self._cursor.fetchall():
             if table.lower() in wanted:
                 name = f"{_quoted(schema)}.{_quoted(table)}"
                 if self._names.setdefault(table.lower(), name) != name:
                     raise TableError(f"The PostgreSQL schema {schema!r} has the table {table.lower()} twice.")
+                self.storage[table.lower()] = storage
                 self._columns.setdefault(table.lower(), {})[column.lower()] = _Column(_quoted(column), kind)
 
 

@@ -13,18 +13,16 @@ from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.tables import Among, Tables
 
 _PEOPLE, _RANGES, _DAYS = 5000, 20, 91  # judgements
+_SPARSE = 0.1  # a table with records for a smaller share of people is measured whole, as deaths always are
 _PROBED = Among("person", "SELECT person FROM probed")
 
 
 class Reach(NamedTuple):
-    people: int  # in the sample, with a record
+    people: int  # that were looked at, and have a record
     ids: float  # the share of the ranges of ids in which it has any
     dates: float  # the share of the observed time that falls in quarters in which it has any
-
-
-def in_all(sampled: int, people: int) -> float:
-    """How many of all the people so many of the sample stand for."""
-    return sampled * max(people / _PEOPLE, 1)
+    quarters: float  # in which a person has any, summed over all the people
+    storage: str | None  # as `Tables.storage`
 
 
 def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, dict[str, Reach]]:
@@ -43,18 +41,35 @@ def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, 
         today=int(time.time() // 86_400),
     )
     read = [cdm.PERIOD, cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
+    whole = []
     for table in read:
-        quarter = f"day // {_DAYS}" if "day" in table.fields else "NULL"
-        engine.run(
-            f"""INSERT INTO reached SELECT DISTINCT $name, person, band, {quarter}
-            FROM {tables.scan(table, _PROBED)} JOIN probed USING (person)""",
-            name=table.name,
-        )
+        if table is not cdm.DEATH:
+            _add(engine, table, tables.scan(table, _PROBED))
+        seen = "(FROM reached WHERE name = $name)"
+        share = f"SELECT count(DISTINCT person) / (SELECT count(*) + 1 FROM probed) FROM {seen}"
+        if engine.rows(share, name=table.name)[0][0] < _SPARSE:
+            whole.append(table)
+            _add(engine, table, f"(FROM {tables.scan(table, None)} ANTI JOIN {seen} USING (person))")
     query = """WITH own AS (FROM reached WHERE name = $name)
         SELECT count(DISTINCT person), count(DISTINCT band) / (SELECT coalesce(max(band), 1) FROM probed), (
             SELECT coalesce(avg((quarter IN (SELECT quarter FROM own))::INT), 0) FROM quarters
-        ) FROM own"""
-    found = {table.name: Reach(*engine.rows(query, name=table.name)[0]) for table in read}
+        ), count(*) * (SELECT if($is_whole, 1, coalesce(max(everyone) / count(*), 1)) FROM probed)
+        FROM own"""
+    found = {
+        table.name: Reach._make(
+            (*engine.rows(query, name=table.name, is_whole=table in whole)[0], tables.storage.get(table.name))
+        )
+        for table in read
+    }
     [(people,)] = engine.rows("SELECT coalesce(max(everyone), 0) FROM probed")
     engine.run("DROP TABLE probed; DROP TABLE reached; DROP TABLE quarters")
     return people, found
+
+
+def _add(engine: Engine, table: cdm.CdmTable, rows: str) -> None:
+    quarter = f"day // {_DAYS}" if "day" in table.fields else "NULL"
+    engine.run(
+        f"""INSERT INTO reached SELECT DISTINCT $name, person, band, {quarter} FROM {rows}
+        ASOF JOIN (SELECT band, min(person) AS lowest FROM probed GROUP BY band) ON person >= lowest""",
+        name=table.name,
+    )

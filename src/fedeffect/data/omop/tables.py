@@ -38,6 +38,8 @@ class Tables:
         self._store = store
         self.state: object | None = None
         """As `sources.state`, of the very rows that are read."""
+        self.storage: dict[str, str] = {}
+        """For each of a database's tables, a value that changes when it is truncated or replaced."""
         self.counts: dict[Hashable, Any] = {}  # as `Shelf.counts`
 
     def parts(self, table: CdmTable) -> Parts:

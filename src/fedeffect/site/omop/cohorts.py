@@ -212,7 +212,8 @@ class Cohorts:
         arms = {design.concepts[name] for name in design.arms}
         recurs = not arms.isdisjoint(self._arms)
         self._arms |= arms
-        check = partial(self.refreshes.check_schema, source, access)
+        is_of_death = any(design.concepts[name].death for name in design.outcomes)
+        check = partial(self.refreshes.check_schema, source, access, is_of_death=is_of_death)
         while True:
             checked = self.refreshes.check_finished(source, access, allowed)
             folder.mkdir()

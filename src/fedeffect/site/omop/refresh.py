@@ -31,12 +31,18 @@ if TYPE_CHECKING:
 
 _MOST_LOST = 0.1  # of a table's coverage, from one sound version to the next; a judgement
 _DEVIATIONS = 5  # by which a loss must also pass what two samples of people differ by
+_FEWEST_ABSENT = 15  # people whom a range must have lost, since by chance it may have none; a judgement
+_OF_NEW_PEOPLE = "death, with the people who were added,"
 
 
-class _Table(Struct, frozen=True):
+class _Table(Struct, frozen=True, omit_defaults=True):
     files: list[Stamp]
     people: int
     coverage: float
+    is_range: bool = False
+    """Whether that is a share of ranges, which two samples of people hardly differ in."""
+    storage: str | None = None
+    """If given, a loss counts only once this has changed. Until then it is a correction."""
 
 
 class _Finished(Struct, frozen=True):
@@ -104,7 +110,9 @@ class Refreshes:
         before = self._last_finished(source)
         self._compare(source, before, self._measure(source, access, allowed, before))
 
-    def check_schema(self, source: Source, access: Access, engine: "Engine", tables: "Tables") -> None:
+    def check_schema(
+        self, source: Source, access: Access, engine: "Engine", tables: "Tables", is_of_death: bool = False
+    ) -> None:
         """The same for a database, within the very transaction that goes on to read it."""
         from fedeffect.data.omop.reach import measure_reach
 
@@ -113,12 +121,19 @@ class Refreshes:
         people, reaches = measure_reach(engine, tables, access)
         now = {cdm.PERSON.name: _Table([], people, people)}
         for name, reach in reaches.items():
-            now[name] = _Table([], reach.people, reach.ids)
-            now[f"{name}, by its dates,"] = _Table([], reach.people, reach.dates)
+            now[name] = _Table([], reach.people, reach.ids, is_range=True)
+            now[f"{name}, by its dates,"] = _Table([], reach.people, reach.dates, is_range=True)
+            now[f"{name}, since it was emptied,"] = _Table(
+                [], reach.people, reach.quarters, storage=reach.storage
+            )
         with self._comparing:
             before = self._last_finished(source)
             if _has_gained_the_living(before, now):
                 del before[cdm.DEATH.name]
+            # Only a study of death waits for theirs, so the earlier measure is kept for the next one.
+            deaths = now[cdm.DEATH.name]
+            earlier = before.get(_OF_NEW_PEOPLE, deaths)
+            now[_OF_NEW_PEOPLE] = earlier if _has_lost(earlier, deaths) and not is_of_death else deaths
             self._compare(source, before, now)
 
     def _compare(self, source: Source, before: dict[str, _Table], now: dict[str, _Table]) -> None:
@@ -155,17 +170,18 @@ class Refreshes:
 
 
 def _has_lost(before: _Table, now: _Table) -> bool:
-    chance = _DEVIATIONS / math.sqrt(max(before.people, 1))
+    if now.storage and now.storage == before.storage:
+        return False
+    people = max(before.people, 1)
+    chance = _FEWEST_ABSENT / people if now.is_range else _DEVIATIONS / math.sqrt(people)
     return now.coverage < before.coverage * (1 - max(_MOST_LOST, chance))
 
 
 def _has_gained_the_living(before: dict[str, _Table], now: dict[str, _Table]) -> bool:
     """Whether a schema has more people, and has kept its dead. A range of new ids need have no deaths."""
-    from fedeffect.data.omop.reach import in_all
 
     def dead(tables: dict[str, _Table]) -> _Table:
-        sampled = tables[cdm.DEATH.name].people
-        return _Table([], sampled, in_all(sampled, tables[person].people))
+        return _Table([], people := tables[cdm.DEATH.name].people, people)
 
     person = cdm.PERSON.name
     has_grown = person in before and now[person].people > before[person].people
