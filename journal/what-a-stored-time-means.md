@@ -31,6 +31,10 @@ records would change their day. The new setting `times` is the hospital's answer
 - *The above.* More rows can move a column into doubt, but not from dates to instants or back without passing through it, except in a column of a
   few rows.
 
+**Sound columns.** I read 792: eleven zones, twelve daily patterns, two sizes and three ways of saving. All but 22 were right with no doubt, and
+those 22 are of 09:00 in Tokyo or 08:00 in Shanghai. Fourteen are in doubt. Eight, wholly at that hour and saved in UTC or PostgreSQL, are read as
+their dates and lose the hour, since they have the very cells of a column of dates.
+
 **Costs.**
 
 - A hospital whose times truly are in UTC, or whose local times were saved by Spark as if in UTC, is asked once for `time_zone` where 0.5.0 was

@@ -128,3 +128,13 @@ def test_the_hospital_is_asked_where_two_readings_differ(tmp_path, dosed, zone, 
         with pytest.raises(NotEstimable, match=f"'dosed' {question}"):
             same_day(saved(tmp_path, columns, **settings))
     assert same_day(saved(tmp_path, columns, **settings | answer)) == len(ROWS)
+
+
+def test_a_usual_hour_that_is_midnight_in_utc_is_asked_about(tmp_path):
+    dosed = local(DAYS + pd.to_timedelta(540 + ROWS % 2 * (ROWS % 800), "min"), "Asia/Tokyo").tz_convert(
+        "UTC"
+    )
+    columns, study = {"came": DAYS.date, "dosed": dosed}, {"cohort": "dosed - came > 0.25"}
+    with pytest.raises(NotEstimable, match="'dosed' has many midnights"):
+        vetted(saved(tmp_path, columns, time_zone="Asia/Tokyo"), **study)
+    vetted(saved(tmp_path, columns, time_zone="Asia/Tokyo", times={"dosed": "instants"}), **study)

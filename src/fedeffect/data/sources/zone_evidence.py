@@ -145,7 +145,9 @@ class _Column:
         redated = self._share(midnights & (shifts < 0))
         stands_out, wanders = self._stands_out(midnights, rest), self._wanders(self._local, midnights)
         is_saved_in_utc = reading.is_from_server or self._most(self._says_utc, moved)
-        if stands_out and (is_saved_in_utc or wanders):
+        # Among true times, only summer time tells them from a usual hour, such as 09:00 in Tokyo.
+        are_alone = self._count(midnights) >= _STANDS_OUT * self._count(rest)
+        if stands_out and (wanders or (is_saved_in_utc and are_alone)):
             return Finding(as_dates)
         if is_saved_in_utc or wanders:
             return Finding(as_dates, Doubt("midnights", redated, shift, 0))
