@@ -28,7 +28,7 @@ A wrong turn: at first a timed outcome's counts for its hazards overwrote those 
 
 ## Results
 
-Three sites have 8,000 patients each. Visits follow a power law, up to 300, unless a row says otherwise. Each cell is the mean width over 0.5.0's, in 8 draws. A star marks where 0.5.0 was over one pooled standard error off on average, and this version under half of one.
+Three sites have 8,000 patients each. Visits follow a power law, up to 300, unless a row says otherwise. Each cell is the mean width over 0.5.0's, in 8 draws, from before the last change below. A star marks where 0.5.0 was over one pooled standard error off on average, and this version under half of one.
 
 | World | Headline | Subgroup | Secondary | Risk or hazard ratio | A site | A profile |
 |---|--:|--:|--:|--:|--:|--:|
@@ -46,7 +46,7 @@ Twenty other shapes of study had 4 draws each, among them clusters, missing outc
 |---|---|
 | A site with one row a patient was 1.4 to 2 times as wide | It says so, and gets the least limits: 0.6 to 1.0 |
 | A rare outcome's subgroups were twice as wide, since the guessed variance took a patient's rows to move together | The guess takes at most two usual weights: 1.0 |
-| With 30 rows for nearly everyone, all was 1.7 times as wide | The usual patient has at most 20 rows again, as in 0.5.0 |
+| With 30 rows for nearly everyone, all was 1.7 times as wide | The usual patient has at most 20 rows again, as in 0.5.0: 0.8 to 0.9. One with more rows is charged to the budget as if she had 20 |
 
 ## What is left
 

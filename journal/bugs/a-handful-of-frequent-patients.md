@@ -14,4 +14,4 @@
 
 **What is left.** The two or three most frequent patients are always cut. In the last world, 1.5 or 2.5 times the measured limit made no difference. To count them in full would show each one's own outcomes. To allow for any effect in their rows would, by arithmetic, widen such a study by half where they are like the rest.
 
-**Tests.** `test_eight_patients_with_very_many_rows_count_in_full`, and the expected failure `test_a_handful_of_patients_with_very_many_rows_count_in_full`.
+**Tests.** `test_a_few_patients_with_very_many_rows_count_in_full` passes for eight, and is an expected failure for two. `test_a_handful_of_patients_with_very_many_rows_count_in_full` also has eight, and asks for their cohort's rows within 1%. That is about the noise that hides them, so it passes 10 draws of 20, and its mark is no longer strict.

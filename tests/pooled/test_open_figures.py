@@ -44,7 +44,7 @@ def test_a_secondary_risk_is_centred_where_most_are_lost():
     assert abs(np.mean(gaps)) < 2 * np.std(gaps) / np.sqrt(len(gaps))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W62: four patients are too few to be seen")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="W62: the noise that hides them is about 1%")
 def test_a_handful_of_patients_with_very_many_rows_count_in_full():
     rng = np.random.default_rng(0)
     columns = frequent.admissions(rng, 5000, 0.0008, 200)

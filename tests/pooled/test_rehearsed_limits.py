@@ -20,7 +20,7 @@ from fedeffect.planning.score_plan import Counted
 from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import on_some_draws, rows_of
+from tests.estimation.pipeline.wards import known, on_some_draws, rows_of
 from tests.pooled import test_frequent_patients as frequent
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.scoring.test_sensitivity import beyond_the_limit, exact_sums
@@ -107,12 +107,12 @@ def test_a_patient_with_thousands_of_like_rows_moves_no_sum_too_far(kind, tmp_pa
     assert beyond_the_limit(sealed_layout(request), without, with_her) == {}
 
 
-def test_eight_patients_with_very_many_rows_count_in_full():
-    """W62."""
+@pytest.mark.parametrize(("count", "rows"), [(8, 200), pytest.param(2, 800, marks=known("W62: two are cut"))])
+def test_a_few_patients_with_very_many_rows_count_in_full(count, rows):
     gaps = []
     for random in map(np.random.default_rng, range(5)):
         site = frequent.admissions(random, 20_000, 0.0, 1)
-        theirs = np.arange(8).repeat(200)
+        theirs = np.arange(count).repeat(rows)
         few = {"patient_id": 10**6 + theirs, "age": 60.0 + theirs, "dialysis": theirs < 0}
         few["treated"] = random.random(len(theirs)) < 0.5
         site = {name: np.append(values, few[name]) for name, values in site.items()}
