@@ -36,3 +36,4 @@ Our headline covered in two of those three draws, and in all three where the sit
 | K27 | A sealed total cannot merge a small level once it is masked, and closing the part would take every curve from a study that has one rare level |
 | P6 | Two conditions can be known to pick the same patients only from an exact count of those between them, which is what the noise hides |
 | R6 | The 30 patients are the floor of 11 and a margin for the noise on its count. A sex that is 0 for everyone cannot be told from a column that was never filled in |
+| W53 | With proxies, a subgroup shares the cohort's bridges. Where the hidden confounder acted the other way on both treatment and outcome in a tenth of the patients, that subgroup had 6.1 (5.6 to 6.6) for 1. It needs moments of its own |
