@@ -8,13 +8,14 @@ import pytest
 from msgspec import UNSET, structs
 from scipy.special import expit
 
+from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import header_of
-from fedeffect.messages.score.plan import LEAST_NOISE
+from fedeffect.messages.request import header_of, with_header
+from fedeffect.messages.score.plan import LEAST_NOISE, MEANS
 from fedeffect.messages.score.swings import rehearsal_layout
-from fedeffect.messages.summaries import sealed_layout
+from fedeffect.messages.summaries import sealed_layout, unsealed_layout
 from fedeffect.planning.rehearsed import rehearsed
 from fedeffect.planning.score_plan import Counted
 from fedeffect.site import pooled_answers
@@ -159,3 +160,20 @@ def test_a_confounder_that_thirty_frequent_patients_have_is_adjusted_for():
         site["dialysis"] = 4.0 * site["dialysis"]
         thirds = {f"site_{at}": rows_of(site, site["patient_id"] % 3 == at) for at in range(3)}
         assert errors(Hospitals(thirds).run(frequent.STUDY | {"features": 4}).estimate.effect, 0) < 3
+
+
+@pytest.mark.parametrize("limit", np.linspace(1.0, 2.0, 11).tolist())
+def test_a_small_site_that_does_not_seal_has_the_same_sums_as_the_network(limit):
+    """Which arm has more noise differs with a study's size, and once decided which sums there were."""
+    request = studied("binary", True, 1.0, 0).request
+    plan = header_of(request).totals
+    many = [structs.replace(each, rows=(99 * each.rows[0], 99 * each.rows[1])) for each in plan.populations]
+    plan = structs.replace(plan, populations=tuple(many), repeats=structs.replace(plan.repeats, swings=UNSET))
+    layout = rehearsal_layout(plan)
+    sums = {each.name: np.zeros(each.shape) for each in layout.parts}
+    sums["swings 0.0"][MEANS, 0, 0] = 4 * limit**4
+    total = layout.read(layout.pack([100, 100], sums), ("site",), 11, 0.0)
+    plan = rehearsed(plan, Counted(layout, [total]), is_whole=True)
+    request = with_header(request, structs.replace(header_of(request), totals=plan))
+    small = unsealed_layout(request, Message({}, {"rows": np.array([500])}))
+    assert small.size == sealed_layout(request).size

@@ -3,9 +3,10 @@
 import math
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.score.plan import EFFECTS, MEANS, ROWS, Measure, ScorePlan
 from fedeffect.messages.score.swings import RUNGS
 from fedeffect.planning.score_plan import Counted, tidy
@@ -15,6 +16,7 @@ _FEW = 4.0
 the sampling error that they bring."""
 _MARGIN, _MODELLED_MARGIN = 1.5, 2.5
 """Outcomes that need more than the least limit show that frequent patients differ, so to cut them biases."""
+_WORTH_SENDING = 1.3
 _SURE = 3.0  # standard deviations of the noise
 
 
@@ -34,7 +36,15 @@ def rehearsed(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan
     if not is_whole:
         limits = [its.clip(each.room_for_rows) for each, its in zip(measures, limits, strict=True)]
     swings = tuple(tidy(each.ravel()) for each in limits)
-    return replace(plan, repeats=replace(repeats, swings=swings))
+    repeats = replace(repeats, swings=swings)
+    places = (at for at, each in enumerate(replace(plan, repeats=repeats).measures()) if _cancels(each))
+    return replace(plan, repeats=replace(repeats, with_effects=tuple(places) or UNSET))
+
+
+def _cancels(measure: Measure) -> bool:
+    """Whether the arms' difference needs far less noise than the two arms would give it."""
+    apart = math.sqrt(total(np.square(measure.swings[MEANS])))
+    return measure.has_model and bool(apart > _WORTH_SENDING * measure.swings[EFFECTS, 0])
 
 
 def _limits(measure: Measure, counted: Counted) -> Floats:

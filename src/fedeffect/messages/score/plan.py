@@ -36,7 +36,6 @@ WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(SWINGS)
 weights, its centred outcomes or scores, its centred events, and its events of either kind. The others
 are of both arms: rows, their centred effects, and the same in the regression on the traits."""
 _UNLIMITED = 1024.0  # times the least limit, in a rehearsal
-_WORTH_SENDING = 1.3
 
 LEAST_UNEXPLAINED = 0.05
 MOST_LOSS = 8.0
@@ -77,6 +76,8 @@ class Repeats(Struct, frozen=True):
     """For each measure, the effect on which a row's own is centred."""
     swings: tuple[tuple[Annotated[float, Meta(ge=1)], ...], ...] | UnsetType = UNSET
     """For each measure, `Measure.swings` as multiples of the least. A rehearsal finds them."""
+    with_effects: tuple[int, ...] | UnsetType = UNSET
+    """The places of the measures for which `Measure.has_effects`."""
 
 
 class PopulationPlan(Struct, frozen=True):
@@ -151,8 +152,6 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """How many secondary outcomes take the main outcome's time."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
-    has_own_effects: bool | UnsetType = UNSET
-    """If so: whether the network's headline `has_effects`."""
 
     def __post_init__(self) -> None:
         measures = len(self.populations) + len(self.outcomes) - 1
@@ -197,7 +196,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         swings = whole.swings * heavier * math.sqrt(math.sqrt(share)) / part.least_swings
         its = tuple(swings.clip(1.0, part.room_for_rows).ravel().tolist())
         repeats = replace(alone.repeats or Repeats(), effects=(whole.usual_effect,), swings=(its,))
-        return replace(alone, repeats=repeats, has_own_effects=whole.has_effects)
+        return replace(alone, repeats=repeats)
 
     @property
     def headline(self) -> "Measure":
@@ -433,12 +432,8 @@ class Measure:
     @cached_property
     def has_effects(self) -> bool:
         """Whether the arms' difference has sums of its own, since much of a swing is the same in both."""
-        if not (self.has_swings and self.has_model):
-            return False
-        if self.plan.is_own:
-            return self.plan.has_own_effects is True
-        apart = math.sqrt(total(np.square(self.swings[MEANS])))
-        return bool(apart > _WORTH_SENDING * self.swings[EFFECTS].max())
+        places = (self.plan.repeats or Repeats()).with_effects or ()
+        return self.has_swings and self.has_model and self._place in places
 
     @property
     def evidence_noise(self) -> float:
