@@ -14,4 +14,7 @@ Sound links then mostly read under 1 s at the same load. A site cannot time its 
 It used to strike the coordinator with the most polls since the start. One of the first three runs after the fix failed, and that coordinator's gauge made no reading of the narrow link.
 We infer that it no longer had the five sites that the test means it to have, and that any coordinator of a thousand sites has. So the test now strikes the one with the most sites at that moment. It then passed nine runs of nine, at loads of 35 to 75 on 32 cores.
 
-**Tests:** `test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow`, `test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_absent`.
+**A second cause.** Those nine runs misled us: a tester's three, on a quieter machine, all marked sites absent 8 to 12 s after the link narrowed. A stall excused its sites only while most of five or more were away.
+So the first to move ended the excuse of the rest, before the gauge had enough long gaps to take over. A stall now keeps its excuse for the time in which all would have moved.
+
+**Tests:** `test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move`, `test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow`, `test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_absent`.

@@ -3,7 +3,7 @@
 import pytest
 
 from fedeffect.coordinator import waiting
-from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.cluster.presence import Presence, Workload
 from fedeffect.wire.site_api import Poll
 
 
@@ -21,3 +21,21 @@ def test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow(
     own.merge(other.sightings(0, 4), 4)
     assert own.link.worst_s(4) == pytest.approx(link_s, abs=0.02)
     assert own.account(4).lag_s == pytest.approx(6, abs=0.05)
+
+
+@pytest.mark.parametrize(("sites", "gone"), [(5, 1), (7, 3)])
+def test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move(monkeypatch, sites, gone):
+    presence = Presence(lambda: 1000, 0)
+
+    def doing(at):
+        presence.take_account("own", presence.account(at), at)
+        return presence.doing(str(sites - 1), "study/0", at)
+
+    for at in (0.9, 1):
+        monkeypatch.setattr(waiting, "now", lambda at=at: at)
+        for site in range(sites):
+            with presence.polled(str(site), Poll(), at):
+                pass
+    assert doing(8) == "computing"
+    presence.merge({str(site): (0, Workload()) for site in range(gone)}, 8.5)
+    assert (doing(9), doing(30)) == ("computing", "offline")

@@ -146,6 +146,7 @@ class Presence:
         """The slowest coordinator's lag. Whatever a site has sent in the last so many seconds may
         be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
+        self._stalled_at = -math.inf
         self.link = LinkGauge()
         self._gaps = LinkGauge()
         """It counts the sites' own delays too. One that most of them share excuses each."""
@@ -246,13 +247,18 @@ class Presence:
     def _stalled_s(self, now: float) -> float:
         """How long most of this coordinator's sites have been away, which the gauge learns only afterwards.
 
-        It excuses them for the three beats in which they would have moved to another.
+        It excuses them for the three beats in which they would have moved to another, even once some have.
         """
+        moving_s = 3 * self.beat_s
         sites = len({*self._awaited, *(site for site, _ in self._calls.values())})
+        if self._awaited and now - self._stalled_at < moving_s + RETURN_S:
+            return min(now - self._stalled_at, moving_s)
         if sites < FEWEST_SITES:
             return 0.0
         answered_at = next(islice(self._awaited.values(), sites // 2, None), now)
-        return min(now - answered_at, 3 * self.beat_s)
+        if now - answered_at >= RETURN_S:
+            self._stalled_at = answered_at
+        return min(now - answered_at, moving_s)
 
     def take_account(self, coordinator: str, account: Account, now: float) -> None:
         self._kept.update(dict.fromkeys(account.kept_waiting, now))
