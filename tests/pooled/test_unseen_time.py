@@ -8,6 +8,7 @@ from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.borrowed_course import with_borrowed_course
 from fedeffect.combining.totals.ratios import TwoArms
 from tests.estimation.pipeline.declaring import declaring
+from tests.estimation.pipeline.wards import known
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.pooled.test_unequal_follow_up import STUDY
 
@@ -90,6 +91,15 @@ def test_twenty_of_an_arm_who_reach_the_horizon_are_not_taken_for_none():
     for seed in range(12):
         rng = np.random.default_rng(seed)
         columns = site(rng, 2000, lambda severity, rng=rng: rng.exponential(0.27, len(severity)))
+        widths += map(width, risks(*outcomes(Hospitals({"only": columns}))))
+    assert np.mean(np.greater(widths, 0.4)) < 0.2
+
+
+@known("P16: the noise cannot tell ten from none")
+def test_nor_are_ten_who_reach_the_horizon():
+    widths = []
+    for rng in map(np.random.default_rng, range(12)):
+        columns = site(rng, 1000, lambda severity, rng=rng: rng.exponential(0.25, len(severity)))
         widths += map(width, risks(*outcomes(Hospitals({"only": columns}))))
     assert np.mean(np.greater(widths, 0.4)) < 0.2
 
