@@ -43,7 +43,8 @@ These were weighed by reasoning, and none was built.
 
 ## What it costs
 
-A bar that only the log has can no longer be lifted by editing the cut file, or by moving `policy.old.toml` back. It takes the command. So does a mistake on a machine whose disk is then lost.
+A bar that only the log has can no longer be lifted by editing the cut file, or by moving `policy.old.toml` back. It takes the command. So does a lost machine's bar, if the survivor's file was stricter in some way.
+A mistake on a machine that is then lost takes `site policy --resume`.
 A looser file that comes with an old date needs it too, where 0.5.0 obeyed. A change is entered 50 ms after it is seen, or 1 s if the file is empty or unreadable, since it may be half saved.
 A machine whose disk is full can enter nothing, so its edit binds the standby only once there is room (`bar_on_a_full_disk`, an expected failure). A mistake logged in advance, as the report of a full disk is, could close that. It was not built.
 

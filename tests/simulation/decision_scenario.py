@@ -182,7 +182,7 @@ class HospitalMachine(Caller):
         self._looks += 1
         disk, nonce = self.disk, f"{self.name}-{self._looks}"
         if disk.is_mistyped:
-            return POLICIES.enter_mistake(disk.book, nonce)
+            return POLICIES.enter_mistake(disk.book, self.name, nonce)
         if disk.seen[-1:] != (disk.file,):
             self.disk = replace(disk, seen=(*disk.seen, disk.file))
         return POLICIES.enter(disk.book, disk.file, nonce)
@@ -268,9 +268,15 @@ class HospitalMachine(Caller):
     async def accept(self):
         with suppress(TimeoutError):
             await self.reconcile(Machine("", self.name))
-        for lifted in {MISTAKE, *SENSITIVE} - denied_by(self.disk.file.policy):
-            self.history.lifted_at[lifted] = now()
-        self.disk = replace(self.disk, book=POLICIES.accept(self.disk.book, self.disk.file, self._nonce()))
+        with suppress(PolicyError):
+            book = POLICIES.accept(self.disk.book, self.disk.file, self._nonce())
+            self.disk = replace(self.disk, book=book)
+            for lifted in {*SENSITIVE} - denied_by(self.disk.file.policy):
+                self.history.lifted_at[lifted] = now()
+
+    def resume(self):
+        self.history.lifted_at[MISTAKE] = now()
+        self.disk = replace(self.disk, book=POLICIES.end_mistakes(self.disk.book, self._nonce()))
 
     def _nonce(self):
         return str(self.world.random.getrandbits(64))
@@ -463,7 +469,7 @@ async def mend_everywhere(machines):
     await asyncio.sleep(20)
     tally = machines[0].world.tally
     if tally["old_disk"] or tally["copied_disk"] or tally["lost_book"]:
-        await machines[0].accept()
+        machines[0].resume()
 
 
 async def policies(world):

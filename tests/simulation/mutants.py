@@ -156,7 +156,7 @@ MUTANTS = {
     "edit-ends-unseen-policies": Mutant("decisions", "denial holds", [(Policies, "_lift", end_all_policies)]),
     "any-file-is-an-edit": Mutant("policies", "denial holds", [(Policies, "_is_edit", lambda *_: True)]),
     "mistake-stays-local": Mutant(
-        "policies", "denial holds", [(Policies, "enter_mistake", lambda _, book, nonce: book)]
+        "policies", "denial holds", [(Policies, "enter_mistake", lambda _, book, *names: book)]
     ),
     "rejoining-ends-nothing": Mutant(
         "decisions", "rejoining holds", [(Signer, "is_hospitals", lambda *_: False)]

@@ -47,3 +47,18 @@ async def test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_netw
         polls = len(site.script.sent("poll"))
         await until(lambda: len(site.script.sent("poll")) > polls + 3)
         assert site.script.log.digest != before
+
+
+async def test_a_machine_resumes_once_its_mistyped_policy_is_rolled_back_with_its_book(tmp_path):
+    async with Hospital(tmp_path) as site:
+        site.start()
+        await site.script.ask("s", PROFILE)
+        copies = {file: file.read_bytes() for file in (site.home.policy_file, site.home.decisions_file)}
+        before = site.script.log.digest
+        site.home.policy_file.write_text("[colums]")
+        await until(lambda: site.script.log.digest != before)
+        site.kill()
+        for file, content in copies.items():
+            file.write_bytes(content)
+        site.start()
+        assert (await site.script.ask("t", PROFILE)).route == "summary"

@@ -47,8 +47,11 @@ def check(home: Path, as_json: bool) -> None:
 @site.command()
 @options.node_home
 @click.option("--accept", is_flag=True, help="Lift every restriction that this machine's policy.toml lacks.")
-def policy(home: Path, accept: bool) -> None:
+@click.option("--resume", is_flag=True, help="Stop waiting for a lost machine to mend its policy.toml.")
+def policy(home: Path, accept: bool, resume: bool) -> None:
     """Print the policy in force: what policy.toml and the hospital's log of decisions both allow."""
+    if resume and not operator.resume(home):
+        note(_NOT_TOLD)
     if accept and not operator.accept_policy(home):
         note(_NOT_TOLD)
     in_force = operator.policy_in_force(home)

@@ -51,6 +51,7 @@ __all__ = [
     "rejoin",
     "release_log",
     "released_bytes",
+    "resume",
     "stands_by",
     "waiting_to_seal",
     "withdraw",
@@ -165,6 +166,13 @@ def accept_policy(home: Path) -> bool:
     """Lifts every restriction that this machine's file lacks. Returns whether the network has been told."""
     site = _site(home)
     return _decide_in_step(site, BookStore(site).accept_policy)
+
+
+def resume(home: Path) -> bool:
+    """Stops waiting for another machine's policy to be mended. Returns whether the network has been told."""
+    site = _site(home)
+    site.policy()  # a mistake here must be mended instead
+    return _decide_in_step(site, BookStore(site).end_mistakes)
 
 
 def withdraw(home: Path) -> bool:

@@ -133,21 +133,34 @@ def test_closing_every_column_for_a_while_lifts_no_bar_that_the_file_lacked(mach
     assert standby.answers_after() == {"hiv"}
 
 
-@pytest.mark.parametrize("remedy", ["mend", "accept"])
-def test_a_mistyped_policy_stops_every_machine_until_it_is_mended_or_another_is_accepted(machines, remedy):
+@pytest.mark.parametrize("meanwhile", [barring("*"), '[columns]\nany = ["age"]'])
+def test_an_edit_lifts_no_bar_that_another_machine_added_while_the_file_allowed_less(machines, meanwhile):
     main, standby = machines
-    for each in machines:
-        each.saves(barring("ward"))
+    main.saves(meanwhile)
+    standby.saves(barring("hiv"))
+    main.answers_after(standby)
+    main.saves(barring())
+    assert main.answers_after() == {"hiv"}
+
+
+@pytest.mark.parametrize("remedy", ["mend", "resume"])
+def test_a_mistyped_policy_stops_every_machine_until_it_is_mended_or_a_person_resumes(machines, remedy):
+    main, standby = machines
+    standby.saves(barring("ward"))
+    main.saves(barring("ward", "postcode"))
     main.saves(TYPO)
     for text in (barring("ward"), barring()):
         standby.saves(text)
-        with pytest.raises(PolicyError, match="site policy --accept"):
+        with pytest.raises(PolicyError, match="site policy --resume"):
             standby.answers_after(main)
+        standby.store.claim_mistakes()
+    with pytest.raises(PolicyError):
+        standby.store.accept_policy()
     if remedy == "mend":
         main.saves(barring("hiv"))
     else:
-        standby.store.accept_policy()
-    assert standby.answers_after(main) == ({"hiv"} if remedy == "mend" else set())
+        standby.store.end_mistakes()
+    assert standby.answers_after(main) == ({"hiv"} if remedy == "mend" else {"postcode"})
 
 
 def any_policy(draw):

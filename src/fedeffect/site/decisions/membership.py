@@ -1,9 +1,7 @@
 """Runs the `Machine` against the home's files and the network."""
 
 import asyncio
-import hmac
 import secrets
-import socket
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -22,8 +20,7 @@ Send = Callable[[Exchange], Awaitable[Exchanged]]
 
 def node_name(home: SiteHome) -> str:
     """Only one node runs in a place, so a new run there need not wait for the last to fall silent."""
-    place = f"{socket.gethostname()}:{home.path.resolve()}".encode(errors="replace")
-    return f"{hmac.digest(home.pin_secret(), place, 'sha256')[:8].hex()}.{secrets.token_hex(8)}"
+    return f"{BookStore(home).place()}.{secrets.token_hex(8)}"
 
 
 async def reconcile(store: BookStore, machine: Machine, send: Send) -> None:
@@ -45,6 +42,7 @@ class Membership:
         self._home, self._events, self._send, self._changed = home, events, send, changed
         self._turn = asyncio.Lock()
         self._book = self.store.read()
+        self._has_claimed = False
         self._compared: tuple[Book, Standing] | None = None
         self._policies: tuple[Policy, Policy] | None = None
 
@@ -74,6 +72,9 @@ class Membership:
             self.machine.lost_contact()
             self._changed()
             await reconcile(self.store, self.machine, self._send)
+            if not self._has_claimed:  # only once, or two clones would end each other's for ever
+                await asyncio.to_thread(self.store.claim_mistakes)
+                self._has_claimed = True
             self._book = self.store.read()
             self._home.exchange_begun_file.unlink(missing_ok=True)
         with suppress(PolicyError):

@@ -40,11 +40,7 @@ class Policies:
     seal: Seal
 
     def in_force(self, book: Book, own: Policy) -> Policy:
-        if _mistakes(book):
-            raise PolicyError(
-                "A machine of this hospital cannot read its policy.toml. Mend it, and run its node. If that "
-                "machine or its disk is gone, check this one's file and run `fedeffect site policy --accept`."
-            )
+        _require_no_mistake(book)
         for _, policy in self._standing(book):
             own = own.within(policy)
         return own
@@ -62,21 +58,33 @@ class Policies:
             return book
         return replace(book, written_at=file.written_at, arrived_at=file.arrived_at)
 
-    def enter_mistake(self, book: Book, nonce: str) -> Book:
+    def enter_mistake(self, book: Book, place: str, nonce: str) -> Book:
         """A file that cannot be read may hold any restriction."""
         if _own_mistakes(book):
             return book
-        entry = Decision(kind="policy", name=_MISTAKE + nonce)
+        entry = Decision(kind="policy", name=f"{_MISTAKE}{place}/{nonce}")
         return replace(self._add(book, entry), applied=(*book.applied, entry.name))
+
+    def claim_mistakes(self, book: Book, place: str) -> Book:
+        """Takes for its own those that were made here, which a disk that was put back has forgotten."""
+        own = {name for name in _mistakes(book) if name.startswith(f"{_MISTAKE}{place}/")}
+        return replace(book, applied=(*book.applied, *sorted(own.difference(book.applied))))
+
+    def end_mistakes(self, book: Book, nonce: str) -> Book:
+        ends = _mistakes(book)
+        return self._add(book, Decision(kind="return", name=f"mended/{nonce}", ends=ends)) if ends else book
 
     def accept(self, book: Book, file: PolicyFile, nonce: str) -> Book:
         """A person says that this file is the hospital's whole policy."""
-        ends = names(entry for entry, _ in self._standing(book)) + _mistakes(book)
-        return self._enter(book, file, nonce, ends)
+        _require_no_mistake(book)
+        return self._enter(book, file, nonce, names(entry for entry, _ in self._standing(book)))
 
     def adopt(self, book: Book, own: Policy) -> Book:
-        """Lets later edits here change the policies of other machines too, as befits the one that answers."""
-        origins = {_origin(entry) for entry in book.log.standing("policy") if entry.key == self.seal.key}
+        """Lets later edits here change the policies of other machines too, as befits the one that answers.
+
+        A file that allows less than such a policy may hide its restrictions, and so does not adopt it.
+        """
+        origins = {_origin(entry) for entry, policy in self._standing(book) if policy.is_within(own)}
         if origins <= {*book.applied} or not self.has_entered(book, own):
             return book
         return self._compare(book, own, origins)
@@ -149,6 +157,14 @@ def _origin(entry: Decision) -> str:
 
 def _mistakes(book: Book) -> tuple[str, ...]:
     return names(entry for entry in book.log.standing("policy") if entry.name.startswith(_MISTAKE))
+
+
+def _require_no_mistake(book: Book) -> None:
+    if _mistakes(book):
+        raise PolicyError(
+            "A machine of this hospital could not read its policy.toml. Mend it, and run its node. If that "
+            "machine is gone or renamed, check this one's file and run `fedeffect site policy --resume`."
+        )
 
 
 def _own_mistakes(book: Book) -> tuple[str, ...]:

@@ -2,8 +2,10 @@
 
 import dataclasses
 import fcntl
+import hmac
 import os
 import secrets
+import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -106,6 +108,17 @@ class BookStore:
     def accept_policy(self) -> None:
         self._change(lambda book: self._policies.accept(book, self._policy_file(), secrets.token_hex(8)))
 
+    def claim_mistakes(self) -> None:
+        self._change(lambda book: self._policies.claim_mistakes(book, self.place()))
+
+    def end_mistakes(self) -> None:
+        self._change(lambda book: self._policies.end_mistakes(book, secrets.token_hex(8)))
+
+    def place(self) -> str:
+        """Names this machine and this home, whatever disk is put in it."""
+        place = f"{socket.gethostname()}:{self._home.path.resolve()}".encode(errors="replace")
+        return hmac.digest(self._home.pin_secret(), place, "sha256")[:8].hex()
+
     def adopt_policies(self) -> None:
         self._change(lambda book: self._policies.adopt(book, self._home.policy()))
 
@@ -128,7 +141,10 @@ class BookStore:
     def _with_file(self, book: Book) -> Book:
         """A file that is being saved or copied is no decision, so a change counts once it has lain still."""
         file, nonce = self._readable_file(), secrets.token_hex(8)
-        later = self._policies.enter(book, file, nonce) if file else self._policies.enter_mistake(book, nonce)
+        if file:
+            later = self._policies.enter(book, file, nonce)
+        else:
+            later = self._policies.enter_mistake(book, self.place(), nonce)
         if later is book:
             return book
         time.sleep(_COPYING_S if file and file.policy != Policy() else SAVING_S)

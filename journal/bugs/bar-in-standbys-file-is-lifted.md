@@ -1,0 +1,11 @@
+# An edit lifted a standby's bar that the edited file had never named
+
+**Found by** a tester: `bar_in_standbys_file_is_lifted`. A column was barred on the standby while the other machine barred every column. When that pause ended, 11 summaries left.
+
+**The cause.** A file that allowed less than another machine's policy was taken to show all of that policy's restrictions.
+
+**The fix.** An edit may change another machine's policy only once the file has allowed all that this policy does.
+
+**Test:** `test_an_edit_lifts_no_bar_that_another_machine_added_while_the_file_allowed_less`.
+
+The script's `WAY=both` still fails, by choice. There a person takes the bar out of one of two like files. That is a new decision, which 0.5.0 obeyed on that machine, and the manual now says so.
