@@ -1,5 +1,6 @@
 """What real policy files do to the policy in force, on their own machine and on a standby."""
 
+import json
 import os
 import random
 import shutil
@@ -157,10 +158,34 @@ def test_a_mistyped_policy_stops_every_machine_until_it_is_mended_or_a_person_re
     with pytest.raises(PolicyError):
         standby.store.accept_policy()
     if remedy == "mend":
+        main.store.learn(Exchanged(entries=standby.store.read().entries))
         main.saves(barring("hiv"))
     else:
         standby.store.end_mistakes()
     assert standby.answers_after(main) == ({"hiv"} if remedy == "mend" else {"postcode"})
+
+
+def test_a_bar_that_only_the_log_holds_outlasts_a_new_secret(machines):
+    main, standby = machines
+    standby.saves(barring("ward"))
+    main.saves(barring("hiv"))
+    standby.answers_after(main)
+    standby.home.secret_file.unlink()
+    standby.store.enter_policy()
+    assert standby.answers_after() == {"ward", "hiv"}
+    standby.saves(barring())
+    assert standby.answers_after() == {"hiv"}
+
+
+@pytest.mark.parametrize(("hours_ahead", "barred"), [(-1, {"hiv"}), (0, set())])
+def test_a_file_that_is_put_back_during_an_upgrade_is_told_from_an_edit(machines, hours_ahead, barred):
+    main, _ = machines
+    main.saves(barring())
+    main.saves(barring("hiv"))
+    book = json.loads(main.home.decisions_file.read_text())
+    main.home.decisions_file.write_text(json.dumps({k: book[k] for k in ("entries", "policy", "applied")}))
+    main.saves(barring(), hours_ahead)
+    assert main.answers_after() == barred
 
 
 def any_policy(draw):

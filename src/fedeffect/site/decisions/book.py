@@ -35,6 +35,8 @@ class Book:
     withdrawal that the network never heard of."""
     root: str = ""
     """The authority's certificate, against which the entries were last checked."""
+    narrowed: tuple[str, bytes] | None = None
+    """The secret's key, and the policy in force if the file allows more. A new secret cannot read the log."""
     written_at: int = 0
     arrived_at: int = 0
     """These two are those of the `PolicyFile` that was last seen."""

@@ -41,6 +41,9 @@ class Policies:
 
     def in_force(self, book: Book, own: Policy) -> Policy:
         _require_no_mistake(book)
+        return self._narrow(book, own)
+
+    def _narrow(self, book: Book, own: Policy) -> Policy:
         for _, policy in self._standing(book):
             own = own.within(policy)
         return own
@@ -51,6 +54,10 @@ class Policies:
     def enter(self, book: Book, file: PolicyFile, nonce: str) -> Book:
         if mended := _own_mistakes(book):
             book = self._add(book, Decision(kind="return", name=f"mended/{nonce}", ends=mended))
+        if book.narrowed and book.narrowed[0] != self.seal.key:
+            book = self._add(
+                book, self._entry(_unpacked(book.narrowed[1]), f"policy/{self.seal.key}/{nonce}")
+            )
         if not self.has_entered(book, file.policy):
             book, ends = self._lift(book, file.policy, nonce) if self._is_edit(book, file) else (book, ())
             return self._enter(book, file, nonce, ends)
@@ -85,9 +92,7 @@ class Policies:
         A file that allows less than such a policy may hide its restrictions, and so does not adopt it.
         """
         origins = {_origin(entry) for entry, policy in self._standing(book) if policy.is_within(own)}
-        if origins <= {*book.applied} or not self.has_entered(book, own):
-            return book
-        return self._compare(book, own, origins)
+        return self._compare(book, own, origins) if self.has_entered(book, own) else book
 
     def _is_edit(self, book: Book, file: PolicyFile) -> bool:
         """Whether it is shown to have been written while the last file lay here, and so not put back."""
@@ -136,7 +141,9 @@ class Policies:
                     looser |= {each for each in book.looser if each[0] == origin}
                 if not own.is_within(policy):
                     looser.add((origin, msgspec.msgpack.encode(own)))
-        return replace(book, applied=tuple(sorted(applied)), looser=tuple(sorted(looser)))
+        kept = self._narrow(book, own)
+        narrowed = (self.seal.key, msgspec.msgpack.encode(kept)) if kept != own else None
+        return replace(book, applied=tuple(sorted(applied)), looser=tuple(sorted(looser)), narrowed=narrowed)
 
     def _standing(self, book: Book) -> list[tuple[Decision, Policy]]:
         own = (entry for entry in book.log.standing("policy") if entry.key == self.seal.key)

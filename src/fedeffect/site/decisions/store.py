@@ -61,6 +61,8 @@ class BookStore:
                 book = _decoded(content)
             except (msgspec.DecodeError, UnicodeDecodeError):
                 book = Book((Decision(kind="doubt", name=f"damage/{secrets.token_hex(8)}"),))
+            if book.policy and not book.arrived_at:  # release 0.5.0 noted none, but wrote this afterwards
+                book = dataclasses.replace(book, arrived_at=self._home.decisions_file.stat().st_mtime_ns)
             last = self._last = content, book
         return last[1]
 

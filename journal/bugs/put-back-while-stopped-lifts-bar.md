@@ -1,0 +1,11 @@
+# An old policy that was unpacked during an upgrade lifted a bar
+
+**Found by** a tester: `put_back_while_stopped_lifts_bar`. 11 summaries left.
+
+**The cause.** A book of 0.5.0 does not say when its file arrived, so any date passed for an edit's.
+
+**The fix.** That book's own date stands in, since it was written after the file arrived.
+
+**Test:** `test_a_file_that_is_put_back_during_an_upgrade_is_told_from_an_edit`.
+
+**The script's `WAY=edit` still fails.** There the old file is unpacked and then edited, all while the node is stopped. Had the officer deleted the bar and made the same edit, the file's bytes and dates would be the same.
