@@ -51,4 +51,4 @@ A machine whose disk is full can enter nothing, so its edit binds the standby on
 ## The simulator
 
 The scenario `policies` edits, mistypes, misdates and puts back files, copies disks without dates, and loses books. Its first failures were all of the checker: it held a machine to a bar that was overwritten before
-any node had read it, and took two changes that no node saw apart for two.
+any node had read it, and took two changes that no node saw apart for two. Once `--resume` was split from `--accept`, 4 of 200 failed because it also took for acknowledged a bar that had only ever been in an unreadable file.

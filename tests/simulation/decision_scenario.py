@@ -156,11 +156,10 @@ class HospitalMachine(Caller):
         cursor, terms, term_began_at = "", 0, 0.0
         while True:
             try:
-                disk = self.disk
                 book = self._look()
                 self.disk = replace(self.disk, book=book)
                 if machine.is_behind(book, now()):
-                    await self.reconcile(machine, disk.unsent)
+                    await self.reconcile(machine, self._readable())
                 if terms != machine.terms:
                     terms, term_began_at = machine.terms, now()
                 standing = machine.standing(self.disk.book, now())
@@ -186,6 +185,11 @@ class HospitalMachine(Caller):
         if disk.seen[-1:] != (disk.file,):
             self.disk = replace(disk, seen=(*disk.seen, disk.file))
         return POLICIES.enter(disk.book, disk.file, nonce)
+
+    def _readable(self):
+        """No exchange carries a denial that has only ever been in a mistyped file."""
+        unread = {*SENSITIVE}.difference(*(denied_by(file.policy) for file in self.disk.seen[-1:]))
+        return tuple(each for each in self.disk.unsent if not (self.disk.is_mistyped and each.of in unread))
 
     def _settled_policy(self):
         book, own = self.disk.book, self.disk.file.policy

@@ -124,6 +124,16 @@ def test_an_edit_lifts_the_bars_that_its_file_showed_and_leaves_the_rest_to_thei
     assert standby.answers_after(main) == set()
 
 
+def test_a_machine_lifts_its_own_bar_though_it_was_off_while_the_other_lifted_part_of_its_policy(machines):
+    main, standby = machines
+    standby.saves(barring("ward"))
+    main.saves(barring("ward", "hiv"))
+    standby.answers_after(main)
+    for each in machines:
+        each.saves(barring())
+    assert standby.answers_after(main) == main.answers_after(standby) == set()
+
+
 def test_closing_every_column_for_a_while_lifts_no_bar_that_the_file_lacked(machines):
     main, standby = machines
     standby.saves(barring())

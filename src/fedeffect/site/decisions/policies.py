@@ -106,18 +106,17 @@ class Policies:
         return self.seal.fingerprint(file.policy, file.written_at, ends)
 
     def _lift(self, book: Book, edited: Policy, nonce: str) -> tuple[Book, tuple[str, ...]]:
-        """Enters what remains of the policies that an edit ends, and gives their names."""
+        """Replaces the policies that an edit lifts in part, and names those that it ends whole."""
         ended: list[Decision] = []
         for entry, policy in self._standing(book):
             if (origin := _origin(entry)) not in book.applied:
                 continue
             looser = [_unpacked(packed) for name, packed in book.looser if name == origin]
-            if looser and not _are_alike(policy, edited):
-                if (remainder := lifted(policy, looser, edited)).is_within(policy):
-                    continue
-                name = f"{origin}{_REMAINDER}{nonce}{len(ended)}"
-                book = self._add(book, self._entry(remainder, name))
-            ended.append(entry)
+            if not looser or _are_alike(policy, edited):
+                ended.append(entry)
+            elif not (remainder := lifted(policy, looser, edited)).is_within(policy):
+                name = f"{origin}{_REMAINDER}{nonce}{book.log.next_number}"
+                book = self._add(book, self._entry(remainder, name, (entry.name,)))
         return book, names(ended)
 
     def _enter(self, book: Book, file: PolicyFile, nonce: str, ends: tuple[str, ...]) -> Book:
@@ -146,7 +145,11 @@ class Policies:
         return replace(book, applied=tuple(sorted(applied)), looser=tuple(sorted(looser)), narrowed=narrowed)
 
     def _standing(self, book: Book) -> list[tuple[Decision, Policy]]:
-        own = (entry for entry in book.log.standing("policy") if entry.key == self.seal.key)
+        """A remainder ends with its policy, if a machine that had not heard of it has ended that whole."""
+        enders = (each for id, each in book.log.entries.items() if id not in book.unproved)
+        ended = {name for each in enders if _REMAINDER not in each.name and each.key for name in each.ends}
+        standing = (entry for entry in book.log.standing("policy") if _origin(entry) not in ended)
+        own = (entry for entry in standing if entry.key == self.seal.key)
         return [(entry, policy) for entry in own if (policy := self.seal.opened(entry))]
 
     def _entry(self, policy: Policy, name: str, ends: tuple[str, ...] = ()) -> Decision:
