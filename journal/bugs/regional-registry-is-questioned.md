@@ -1,9 +1,9 @@
-# A regional registry of deaths was questioned
+# A regional registry of deaths is questioned
 
-**Found by** a tester. 0.5.0 took such a table where death only competes.
+**Found by** a tester. 0.5.0 took such a table.
 
-**Cause.** The fix of `competing_deaths_of_nobody_pass` took every stranger's death for a patient's with a broken id.
+**Cause.** Every stranger's death may be a patient's with a broken id.
 
-**Fix.** `data/omop/registry.py` looks at the dates. Where observation ends at death, a broken id leaves a patient who seems to leave on that very day. The strangers are true ones if no more leave on their days than some weeks to either side, and broken ids would have shown. Elsewhere, as with few strangers or periods that do not end at death, the tables cannot tell and the hospital is still asked. A few broken ids in a large registry can hide within chance.
+**Fix.** Tried and undone (`paths/registry_by_its_dates.patch`). It took strangers for true ones if no more patients left on their days of death than some weeks to either side. But a load that ends periods by joining `death` leaves no such trace, and [gave a wrong answer](unlinked-deaths-taken-for-strangers.md). Its tables are those of a registry, so the hospital is asked.
 
-**Test.** `test_a_regional_registry_is_told_from_broken_ids_by_the_days_on_which_people_leave`.
+**Test.** `test_a_regional_registry_is_not_asked_about`, an expected failure.

@@ -409,3 +409,21 @@ def test_a_study_of_death_waits_for_new_people_s_deaths(server, tmp_path):
     fatal = cdm.study(outcome="fatal", concepts={"fatal": {"death": True}})
     with pytest.raises(TableError, match="unfinished: the table death"):
         cohorts.compiled(design_of(parse_study(fatal)), open_policy())
+
+
+@pytest.mark.parametrize("stored", ["condition_occurrence", "behind"])
+def test_a_reload_that_has_some_rows_of_every_visit_is_waited_for(server, tmp_path, stored):
+    source = loaded(server, schema := f"busy_{stored}", hospitals.hospital(0, 600)[0])
+    name, stored = f"{schema}.condition_occurrence", f"{schema}.{stored}"
+    execute(
+        server,
+        f"ALTER TABLE {name} RENAME TO half",
+        f"CREATE TABLE {stored} AS TABLE {schema}.half UNION ALL TABLE {schema}.half",
+        *[f"CREATE VIEW {name} AS TABLE {stored}"] * (stored != name),
+        f"GRANT SELECT ON {name} TO {schema}",
+    )
+    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    cohorts.compiled(design, open_policy())
+    execute(server, f"TRUNCATE {stored}", f"INSERT INTO {stored} TABLE {schema}.half")
+    with pytest.raises(TableError, match="unfinished"):
+        cohorts.compiled(design, open_policy())

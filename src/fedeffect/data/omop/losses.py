@@ -14,7 +14,6 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import Outage
 from fedeffect.data.omop.patients import EXPOSED
-from fedeffect.data.omop.registry import has_only_true_strangers
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.data.sources.source import LossKind
@@ -73,7 +72,7 @@ def count_losses(
         *_of_records(design, resolved),
         *_undated_in_arms(engine, tables, design, resolved),
         *_unended(engine, design),
-        *_of_deaths(engine, tables, design, resolved),
+        *_of_deaths(engine, design, resolved),
         *_of_people(engine),
     ):
         if each.cause not in accepted:
@@ -180,14 +179,12 @@ def _unjoined(tally: Tally, like: Tally) -> float:
     return tally.nameless + max(tally.strangers - withheld, 0)
 
 
-def _of_deaths(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Iterator[Lost]:
+def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[Lost]:
     """In each arm, and in both. A lost death that only competes passes for censoring.
 
     Deaths of nobody are taken to hide among those who left, or anywhere in an arm that has no death.
     """
     unjoined = _unjoined(resolved.deaths, resolved.tallies[design.arms[0]])
-    if unjoined > resolved.deaths.nameless and has_only_true_strangers(engine, tables):
-        unjoined = resolved.deaths.nameless
     unjoined_share = unjoined / max(unjoined + resolved.deaths.patients, 1)
     fatal = [name for name in resolved.tallies if design.concepts[name].death]
     for arm, patients, dead, undated, early, counted, followed, left in engine.rows(

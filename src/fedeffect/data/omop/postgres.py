@@ -15,9 +15,15 @@ from fedeffect.data.sources.source import Source, TableError
 from fedeffect.data.sources.zone_evidence import Tally
 
 _CATALOGUE = """
-    SELECT relname::text, attname::text, typname::text, concat(relfilenode, (
-        SELECT min(pg_relation_filenode(inhrelid)::int8) FROM pg_inherits WHERE inhparent = pg_class.oid
-    ))
+    SELECT relname::text, attname::text, typname::text, (
+        WITH RECURSIVE beneath(id) AS (
+            SELECT pg_class.oid UNION SELECT below FROM beneath, LATERAL (
+                SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+                UNION SELECT refobjid FROM pg_rewrite JOIN pg_depend ON objid = pg_rewrite.oid
+                WHERE ev_class = id AND classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
+            ) links(below)
+        ) SELECT coalesce(sum(pg_relation_filenode(id)::int8), 0)::text FROM beneath
+    )
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
         JOIN pg_attribute ON attrelid = pg_class.oid JOIN pg_type ON pg_type.oid = atttypid
     WHERE nspname = $1 AND relkind IN ('r', 'v', 'm', 'p', 'f') AND attnum > 0 AND NOT attisdropped"""

@@ -21,7 +21,7 @@ class Reach(NamedTuple):
     people: int  # that were looked at, and have a record
     ids: float  # the share of the ranges of ids in which it has any
     dates: float  # the share of the observed time that falls in quarters in which it has any
-    quarters: float  # in which a person has any, summed over all the people
+    rows: float  # of all the people
     storage: str | None  # as `Tables.storage`
 
 
@@ -32,7 +32,7 @@ def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, 
             SELECT person, count(*) OVER () AS everyone
             FROM (SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}) ORDER BY hash(person) LIMIT {_PEOPLE}
         );
-        CREATE TEMP TABLE reached (name VARCHAR, person BIGINT, band BIGINT, quarter INTEGER)"""
+        CREATE TEMP TABLE reached (name VARCHAR, person BIGINT, band BIGINT, quarter INTEGER, n BIGINT)"""
     )
     engine.run(
         f"""CREATE TEMP TABLE quarters AS SELECT unnest(generate_series(
@@ -53,7 +53,7 @@ def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, 
     query = """WITH own AS (FROM reached WHERE name = $name)
         SELECT count(DISTINCT person), count(DISTINCT band) / (SELECT coalesce(max(band), 1) FROM probed), (
             SELECT coalesce(avg((quarter IN (SELECT quarter FROM own))::INT), 0) FROM quarters
-        ), count(*) * (SELECT if($is_whole, 1, coalesce(max(everyone) / count(*), 1)) FROM probed)
+        ), coalesce(sum(n), 0) * (SELECT if($is_whole, 1, coalesce(max(everyone) / count(*), 1)) FROM probed)
         FROM own"""
     found = {
         table.name: Reach._make(
@@ -69,7 +69,8 @@ def measure_reach(engine: Engine, tables: Tables, access: Access) -> tuple[int, 
 def _add(engine: Engine, table: cdm.CdmTable, rows: str) -> None:
     quarter = f"day // {_DAYS}" if "day" in table.fields else "NULL"
     engine.run(
-        f"""INSERT INTO reached SELECT DISTINCT $name, person, band, {quarter} FROM {rows}
-        ASOF JOIN (SELECT band, min(person) AS lowest FROM probed GROUP BY band) ON person >= lowest""",
+        f"""INSERT INTO reached SELECT $name, person, band, {quarter}, count(*) FROM {rows}
+        ASOF JOIN (SELECT band, min(person) AS lowest FROM probed GROUP BY band) ON person >= lowest
+        GROUP BY 2, 3, 4""",
         name=table.name,
     )

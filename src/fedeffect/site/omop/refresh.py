@@ -124,7 +124,7 @@ class Refreshes:
             now[name] = _Table([], reach.people, reach.ids, is_range=True)
             now[f"{name}, by its dates,"] = _Table([], reach.people, reach.dates, is_range=True)
             now[f"{name}, since it was emptied,"] = _Table(
-                [], reach.people, reach.quarters, storage=reach.storage
+                [], reach.people, reach.rows, storage=reach.storage
             )
         with self._comparing:
             before = self._last_finished(source)
