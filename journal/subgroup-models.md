@@ -7,7 +7,7 @@ Three patches at the sites each left another gap: [scaling](bugs/subgroup-column
 |---|---|
 | Refit at each site ([kept here](paths/subgroup-refits/subgroup_weights.py)) | At 25 sites of 400 it was 5.7 standard errors off, and 15 where the column predicts censoring. A contrast with a seldom treated rest averaged 0.84 for 0 |
 | Add the indicators to the study's covariates | Not built. It is the least code, but a subgroup would then change the headline and every secondary outcome. One by dose would ruin them. It would also give a column a role that a policy may not allow |
-| **Run the learner a second time, with the indicators** | Chosen. The second models score those subgroups, the rest that they are compared with, and the profiles |
+| **Run the learner a second time, with the indicators** | Chosen. The second models score those subgroups, the rest that they are compared with, and the profiles that give their columns |
 | One run for each subgroup | Not built. Ten subgroups would take ten times the rounds and the privacy |
 
 The second run is the same code as the first, so it has the search for interactions, the balancing, censoring, missing outcomes and bridges. Score also carries the whole cohort's means, tails and evidence of bias under those models.
@@ -37,8 +37,8 @@ Its slope in the model of treatment found it in eight of nine sizes. In the larg
 
 - Such a study takes up to twice as long, or three times if a subgroup is barred. Other studies have the same requests as before.
 - It costs more of a privacy budget, so a series of them has a quarter more `noise`.
-- A column that predicts only treatment widens its subgroup by a tenth, and curves by 4 to 7%.
-- A subgroup by something that follows treatment, but occurs in both arms, now biases the curves and the other such subgroups too.
+- A column that predicts only treatment widens its subgroup by a tenth, and [other such subgroups too](bugs/seldom-treated-subgroup-widens-the-others.md).
+- A subgroup by something that follows treatment, but occurs in both arms, [moves the other such subgroups](bugs/later-subgroup-spoils-the-others.md), whose intervals span that.
 
 **Two tests were replaced after they failed with this change.**
 

@@ -6,6 +6,7 @@ from scipy.special import expit
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.hidden import Hidden
+from tests.estimation.pipeline.wards import known
 from tests.pooled.hospitals import BINARY, Hospitals, errors, hospitals, width
 
 STUDY = {"treatment": "treated", "outcome": "stay", "outcome_type": "continuous", "covariates": ["age"]}
@@ -168,6 +169,36 @@ def test_a_subgroup_of_treated_patients_alone_does_not_spoil_the_other_figures(o
     found = sites.run(BINARY | {"modifiers": ["age"], "subgroups": {"dose": "high = 1"} | others}).estimate
     assert found.subgroups["dose"].estimate is None
     assert max(map(width, [found.modifiers["age"][4].effect, *map(found.subgroups.get, others)])) < 0.1
+
+
+def with_another_subgroup(follows_treatment):
+    rng = np.random.default_rng(7)
+    age, (diabetes, female, other) = rng.normal(size=15_000), rng.random((3, 15_000)) < 0.25
+    treated = rng.random(15_000) < expit(age / 2 - 3.5 * other * (not follows_treatment))
+    if follows_treatment:
+        other = rng.random(15_000) < 0.7 - 0.5 * treated
+    site = {"age": age, "diabetes": diabetes, "female": female, "other": other, "treated": treated}
+    site["stay"] = age + rng.normal(size=15_000) + (2.0 * other if follows_treatment else -1.0 * treated)
+    study = STUDY | {"covariates": ["age", "female"], "modifiers": ["female"]}
+    study["subgroups"] = {"diabetic": "diabetes = 1", "others": "other = 1"}
+    return Hospitals({"only": site}).run(study).estimate
+
+
+def test_a_subgroup_that_follows_treatment_does_not_make_sound_figures_wrong():
+    found = with_another_subgroup(follows_treatment=True)
+    assert found.subgroups["diabetic"].low < -1 < found.subgroups["diabetic"].high
+    assert all(abs(point.effect.estimate + 1) < 0.2 for point in found.modifiers["female"])
+
+
+def test_a_seldom_treated_subgroup_does_not_widen_the_curves():
+    found = with_another_subgroup(follows_treatment=False)
+    assert width(found.modifiers["female"][0].effect) < 1.4 * width(found.effect)
+
+
+@known("seldom_treated_subgroup_widens_the_others: such subgroups share one set of weights")
+def test_a_seldom_treated_subgroup_does_not_widen_another():
+    found = with_another_subgroup(follows_treatment=False)
+    assert width(found.subgroups["diabetic"]) < 2.2 * width(found.effect)
 
 
 def test_its_column_may_predict_censoring():

@@ -80,3 +80,11 @@ def test_an_omop_site_whose_histories_were_not_fitted_is_a_misfit(tmp_path):
     draw = drawn("4", 0, False, tmp_path)
     late = max(draw.cohorts)
     assert "histories" in judged(run_study(draw.question, draw.cohorts, late=[late]), late)
+
+
+def test_a_late_site_that_treats_a_barred_subgroup_is_a_misfit():
+    sites = {f"site_{at}": site([0, at]) for at in range(4)} | {"late": site([0, 9], 1500)}
+    for name, columns in sites.items():
+        columns["renal"] = 1.0 * (np.arange(len(columns["treated"])) % 8 == 0)
+        columns["treated"] *= (name == "late") | (columns["renal"] == 0)
+    assert "subgroups" in judged(run(sites, {"late": ["late"]}, subgroups={"sound": "renal = 0"}), "late")

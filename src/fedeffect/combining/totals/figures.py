@@ -105,7 +105,7 @@ class Pooled:
         """With the whole cohort's sums under the subgroups' models in place of the headline's."""
 
         def renamed(parts: Mapping[str, Floats]) -> dict[str, Floats]:
-            return {name: parts[sealed.GIVEN_SUBGROUPS.get(name, name)] for name in parts}
+            return {name: parts.get(sealed.GIVEN_SUBGROUPS.get(name, name), parts[name]) for name in parts}
 
         batches = [
             replace(each, sums=renamed(each.sums), variances=renamed(each.variances)) for each in self.batches

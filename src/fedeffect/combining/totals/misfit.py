@@ -64,7 +64,7 @@ class _Scored:
         for measure in plan.measures():
             planned = floats(measure.whom.rows) * total(self._rows) / sum(plan.headline.whom.rows)
             rows, events = (self.everyone.part(f"{kind} {measure.name}") for kind in ("rows", "events"))
-            if rows and self._exceeds(rows.values, planned, rows.variances):
+            if rows and (measure.whom.is_barred or self._exceeds(rows.values, planned, rows.variances)):
                 yield "arms" if measure.is_headline else "subgroups"
             if measure.population:
                 continue

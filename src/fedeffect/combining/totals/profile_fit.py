@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -44,7 +44,7 @@ class ProfileSums:
     @classmethod
     def of(cls, reading: Reading, features: EffectFeatures) -> "ProfileSums | None":
         parts = added(reading.totals.batches, "gram", "pull", "bins")
-        headline = reading.given_subgroups.headline
+        headline = reading.headline
         if parts is None or headline is None:
             return None
         upper, pull, counts = parts
@@ -70,6 +70,18 @@ class ProfileSums:
         is_seen = counts.values >= least_shown(float(counts.variances[0]), counts.min_cell)
         seen = frozenset(each for each, has in zip(features.counted, is_seen, strict=True) if has)
         return cls(reading, headline, features, scores, seen)
+
+    def for_traits(self, traits: Collection[Trait]) -> "ProfileSums":
+        """Under the subgroups' models if any of these traits needs them, or else the headline's."""
+        subgroups = self.reading.totals.plan.subgroups()
+        is_needed = any(subgroups[each.source].whom.has_indicator for each in traits if each.column is None)
+        given = ProfileSums.of(self.reading.given_subgroups, self.features) if is_needed else None
+        if given is None:
+            return self
+        move = self.reading.by_other_subgroups
+        below, above = given.headline.allowances
+        allowances = below + max(-move, 0.0), above + max(move, 0.0)
+        return replace(given, headline=replace(given.headline, allowances=allowances))
 
     def places(self, traits: Collection[Trait]) -> list[int]:
         """Of the features that read only these traits, less those of blanks that next to nobody has."""
@@ -160,7 +172,7 @@ class ProfileFit:
         return self.function.cautious.variance(values) * ratios + self._too_fine() + self._probed()
 
     def beyond_usual_allowance(self) -> Floats:
-        reading = self.sums.reading.given_subgroups
+        reading = self.sums.reading
         plan = reading.totals.plan
         unfollowed = np.zeros(len(self.values))
         for trait, bins in self.bins.items():

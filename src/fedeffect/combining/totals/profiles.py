@@ -62,12 +62,12 @@ class Profiles:
         totals = sums.reading.totals
         batches = [each for each in totals.batches if partial.isdisjoint(each.sites)]
         if len(batches) == len(totals.batches):
-            return fit(sums)
+            return fit(sums.for_traits(bins))
         knowing = ProfileSums.of(
             replace(sums.reading, totals=replace(totals, batches=batches)), self.features
         )
         is_filled = np.all([each > 0 for each in bins.values()], axis=0).tolist()
-        fits = zip(fit(sums), fit(knowing or sums), strict=True)
+        fits = zip(*(fit(each.for_traits(bins)) for each in (sums, knowing or sums)), strict=True)
         return [pair[filled] for pair, filled in zip(fits, is_filled, strict=True)]
 
     def knowing_some(self, traits: Iterable[Trait]) -> set[str]:
@@ -110,7 +110,7 @@ class Profiles:
 
     def variation(self) -> tuple[float | None, int, float | None]:
         """A test of whether the effect varies: its statistic, degrees of freedom and p-value."""
-        statistic, degrees = self.sums[0].wald()
+        statistic, degrees = self.sums[0].for_traits(self.features.traits).wald()
         return (statistic, degrees, chi2_tail(statistic, degrees)) if degrees else (None, 0, None)
 
     def off_scale(self, trait: Trait) -> list[str]:

@@ -47,6 +47,7 @@ class Reading:
     model_bias: float | None = None
     """For a site's own sums, which have no evidence of it: the network's, in standardised units."""
     unlearned: dict[int, float] = field(default_factory=dict)  # as `unlearned_shares` gives them
+    mixes_indicators: bool = False
 
     def contrast(self, measure: Measure) -> Contrast | None:
         found = self.while_followed(measure)
@@ -82,7 +83,7 @@ class Reading:
         else:
             scaling = self.encoding.outcome
             bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
-            bias += 0.0 if measure.whom.has_indicator else self.by_subgroups
+            bias += self.by_other_subgroups if measure.whom.has_indicator else self.by_subgroups
         allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
 
@@ -111,6 +112,11 @@ class Reading:
         chance = math.sqrt(total(np.square([plain.standard_error(), given.standard_error()])))
         noise = math.sqrt(total(plain.noise + given.noise))
         return (treated - control) * (abs(treated - control) > chance + _SURE * noise)
+
+    @property
+    def by_other_subgroups(self) -> float:
+        """How far a subgroup's effect may rise without adjusting for others, which may follow treatment."""
+        return -self.by_subgroups * self.mixes_indicators
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""

@@ -31,7 +31,7 @@ def at_site(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site) -> list[
     if site.site not in profiles.knowing_some(bins):
         return profiles.by_knowing_sites(profiles.sums[0], bins, moved)
     # Its mix of patients is not known, so it may differ from the network by that alone.
-    return list(map(spanning, profiles.at(bins), moved(profiles.sums[0])))
+    return list(map(spanning, profiles.at(bins), moved(profiles.sums[0].for_traits(bins))))
 
 
 def _moved(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site, shape: ProfileSums) -> list[Interval]:

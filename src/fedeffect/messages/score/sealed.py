@@ -68,9 +68,10 @@ UNLIKELY, AGAINST_ODDS = range(2)
 """The part "tails" counts, for each of those and each arm, who had less chance of the arm; and then those of
 them who were in it all the same. The part "unrecorded" does so for the chance of a recorded outcome."""
 
+OF_PROFILES = ("gram", "pull", "meat", "unlikely")
 GIVEN_SUBGROUPS = {
     name: f"{name} given subgroups"
-    for name in ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded")
+    for name in ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded", *OF_PROFILES)
 }
 """The whole cohort's parts that are sent again under the subgroups' models, and their names then."""
 
@@ -149,11 +150,14 @@ def score_layout(plan: ScorePlan) -> Layout:
     if continuous and not plan.is_own:
         parts.append(part("cut", np.full((continuous, CUT_COUNTS), _CHECK_NOISE)))
     parts += _checks(plan)
-    if plan.has_subgroup_models:
-        parts += [_given_subgroups(each, plan) for each in parts if each.name in GIVEN_SUBGROUPS]
     parts += _tails(plan)
     parts += _shared(plan)
     parts += _profiles(plan)
+    if plan.has_subgroup_models:
+        again = {*GIVEN_SUBGROUPS}
+        if plan.headline.whom.estimand != "overlap":  # no other population depends on the models
+            again.remove("gram")
+        parts += [_given_subgroups(each, plan) for each in parts if each.name in again]
     if plan.shares:
         parts.append(part("table", table_noise(plan)))
     if not plan.is_own:
@@ -174,7 +178,9 @@ def _given_subgroups(first: Part, plan: ScorePlan) -> Part:
 def narrowed(wide: Part, plan: ScorePlan) -> Part:
     """The part in 32 bits, unless the study is so large that its units would be too coarse for its noise."""
     rows = max(_ROOM_TO_GROW * sum(plan.populations[0].rows), _LEAST_ROOM)
-    each_adds = _GRAM_FROM_EACH if wide.name == "gram" else 1 / LEAST_NOISE  # deviations of the noise
+    each_adds = (
+        _GRAM_FROM_EACH if wide.name.startswith("gram") else 1 / LEAST_NOISE
+    )  # deviations of the noise
     bits = min(math.frexp(LARGEST_NARROW / (rows * each_adds))[1] - 1, _STEPS_IN_NOISE)
     if bits < _FEWEST_STEPS_IN_NOISE:
         return wide

@@ -130,26 +130,25 @@ def score_vectors(
             sums.append(added(_block_sums(plan, encoding, its, given or its)))
         for measure, by_kind in other_risks.sums(block, read, fitted, scored.whole) if other_risks else ():
             sums[0] = added([sums[0], _named(measure, by_kind)])
-        of_profiles: Named = {}
+        of_profiles: list[Named] = [{}, {}]
         if features and not plans[0].is_rehearsal:
-            bins = bins_of(features, block, losses.unknown_traits)
-            its = given or scored
-            # Sites are compared by what the headline's models expect of them.
-            fitted = replace(its.fitted, expected=scored.fitted.expected)
-            of_profiles = added(profile_sums(plans, features, bins, its.rows, fitted, its.outcome))
-        return [*sums, of_profiles]
+            of_profiles = _profile_sums(plans, features, losses.unknown_traits, scored, given)
+        return [*sums, *of_profiles]
 
-    sums: list[Named] = [{}] * (len(plans) + 1)
+    sums: list[Named] = [{}] * (len(plans) + 2)
     for terms in blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace):
         sums = [added(pair) for pair in zip(sums, terms, strict=True)]
 
     if plans[0].is_rehearsal:
         return [_rehearsal_vector(plans[0], sums[0])]
     vectors = []
-    for plan, summed_up in zip(plans, sums[:-1], strict=True):
+    for plan, summed_up in zip(plans, sums[:-2], strict=True):
         parts = _parts(plan, encoding, summed_up, losses.odd_columns, limits)
         if features:
             parts |= profile_parts(plan, sums[-1])
+        if features and plan.has_subgroup_models:
+            parts |= {sealed.GIVEN_SUBGROUPS[name]: parts[name] for name in sealed.OF_PROFILES}
+            parts |= profile_parts(plan, sums[-2])
         if censoring:
             parts |= _hazard_parts(plan, summed_up, censoring)
         parts |= {
@@ -161,6 +160,24 @@ def score_vectors(
         }
         vectors.append(sealed.score_layout(plan).pack(_patients(plan, summed_up), parts))
     return vectors
+
+
+def _profile_sums(
+    plans: Sequence[ScorePlan],
+    features: EffectFeatures,
+    unknown: Sequence[Trait],
+    scored: _Scored,
+    given: _Scored | None,
+) -> list[Named]:
+    """Under the headline's models, and under the subgroups', which a site's own plan takes."""
+    bins = bins_of(features, scored.block, unknown)
+
+    def under(its: _Scored, wanted: Sequence[ScorePlan]) -> Named:
+        # Sites are compared by what the headline's models expect of them.
+        fitted = replace(its.fitted, expected=scored.fitted.expected)
+        return added(profile_sums(wanted, features, bins, its.rows, fitted, its.outcome))
+
+    return [under(scored, plans[:1]), under(given, plans)] if given else [under(scored, plans)] * 2
 
 
 def _rehearsal_vector(plan: ScorePlan, sums: Named) -> Vector:
