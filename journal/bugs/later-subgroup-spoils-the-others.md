@@ -6,6 +6,6 @@
 
 **Cause.** They were all adjusted for intensive care, through which the drug worked.
 
-**Fix.** Sites send the profiles' sums under both sets of models, and curves take the headline's. Subgroups on different columns still share the second models, so their intervals span how far those move the headline. Their estimates stay direct effects. That also widens them where one of the columns is a true confounder.
+**Fix.** Sites send the profiles' sums under both sets of models, and curves take the headline's. Subgroups on different columns still share the second models, so each one's interval spans its effect under the headline's models too. Spanning only the headline's move fell short where the effect lay in one subgroup. Their estimates stay direct effects. That also widens them where one of the columns is a true confounder.
 
 **Test.** `test_a_subgroup_that_follows_treatment_does_not_make_sound_figures_wrong`.

@@ -190,6 +190,17 @@ def test_a_subgroup_that_follows_treatment_does_not_make_sound_figures_wrong():
     assert all(abs(point.effect.estimate + 1) < 0.2 for point in found.modifiers["female"])
 
 
+def test_a_later_subgroup_may_carry_the_effect_in_one_subgroup_alone():
+    rng = np.random.default_rng(8)
+    age, diabetes, treated = rng.normal(size=15_000), rng.random(15_000) < 0.15, rng.random(15_000) < 0.5
+    icu = rng.random(15_000) < 0.7 - 0.5 * treated
+    stay = age + 2.0 * (icu & diabetes) + rng.normal(size=15_000)
+    site = {"age": age, "diabetes": diabetes, "icu": icu, "treated": treated, "stay": stay}
+    study = STUDY | {"subgroups": {"diabetic": "diabetes = 1", "critical": "icu = 1"}}
+    found = Hospitals({"only": site}).run(study).estimate.subgroups["diabetic"]
+    assert found.low < -1 < found.high
+
+
 def test_a_seldom_treated_subgroup_does_not_widen_the_curves():
     found = with_another_subgroup(follows_treatment=False)
     assert width(found.modifiers["female"][0].effect) < 1.4 * width(found.effect)

@@ -74,13 +74,13 @@ class ProfileSums:
     def for_traits(self, traits: Collection[Trait]) -> "ProfileSums":
         """Under the subgroups' models if any of these traits needs them, or else the headline's."""
         subgroups = self.reading.totals.plan.subgroups()
-        is_needed = any(subgroups[each.source].whom.has_indicator for each in traits if each.column is None)
-        given = ProfileSums.of(self.reading.given_subgroups, self.features) if is_needed else None
+        read = (subgroups[each.source] for each in traits if each.column is None)
+        moves = [self.reading.by_other_subgroups(each) for each in read if each.whom.has_indicator]
+        given = ProfileSums.of(self.reading.given_subgroups, self.features) if moves else None
         if given is None:
             return self
-        move = self.reading.by_other_subgroups
         below, above = given.headline.allowances
-        allowances = below + max(-move, 0.0), above + max(move, 0.0)
+        allowances = below + max(-min(moves), 0.0), above + max(*moves, 0.0)
         return replace(given, headline=replace(given.headline, allowances=allowances))
 
     def places(self, traits: Collection[Trait]) -> list[int]:

@@ -83,7 +83,7 @@ class Reading:
         else:
             scaling = self.encoding.outcome
             bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
-            bias += self.by_other_subgroups if measure.whom.has_indicator else self.by_subgroups
+            bias += self.by_other_subgroups(measure) if measure.whom.has_indicator else self.by_subgroups
         allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
 
@@ -113,10 +113,16 @@ class Reading:
         noise = math.sqrt(total(plain.noise + given.noise))
         return (treated - control) * (abs(treated - control) > chance + _SURE * noise)
 
-    @property
-    def by_other_subgroups(self) -> float:
-        """How far a subgroup's effect may rise without adjusting for others, which may follow treatment."""
-        return -self.by_subgroups * self.mixes_indicators
+    def by_other_subgroups(self, subgroup: Measure) -> float:
+        """How far its effect may rise without adjusting for the others, which may follow treatment.
+
+        Where its own move could be chance, it takes the whole cohort's.
+        """
+        part, arms = self.totals.part(f"unadjusted {subgroup.name}"), self.totals.means(subgroup)
+        if not self.mixes_indicators or part is None or arms is None:
+            return 0.0
+        move, noise = (np.append(part.values, np.sqrt(part.variances)) / arms.denominators[0]).tolist()
+        return float(move) if abs(move) > arms.standard_error() + _SURE * noise else -self.by_subgroups
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""

@@ -288,6 +288,12 @@ class Measure:
         """Whether it is the headline again, for another estimand."""
         return self.population > 0 and self.whom.subgroup is None
 
+    @cached_property
+    def shares_models(self) -> bool:
+        """Whether it is a subgroup whose models have other subgroups' indicators too."""
+        indicators = sum(bool(each.has_indicator) for each in self.plan.populations)
+        return bool(self.whom.has_indicator) and indicators > 1
+
     @property
     def is_risk(self) -> bool:
         return self.what.kind != "continuous"

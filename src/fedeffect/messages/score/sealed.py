@@ -262,6 +262,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
         return
     if plan.is_own:  # whose rows the site has stated already
         return
+    if measure.shares_models:  # what the headline's models would add to the sum of its effects
+        yield part(f"unadjusted {measure.name}", [measure.evidence_noise], needs)
     count = measure.count_noise
     if subgroup is not None:
         yield part(f"tails {measure.name}", np.tile(2 * count, (len(TAILS) - 1, 1)), needs)

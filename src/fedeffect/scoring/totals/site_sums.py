@@ -267,6 +267,9 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored, given: _Sc
     populations = len(plan.populations)
     for measure in measures[:populations]:
         yield _named(measure, _main_sums(measure, given if measure.whom.has_indicator else scored))
+        if measure.shares_models:
+            moves = (_effects(scored) - _effects(given)) * block.subgroups[measure.whom.subgroup]
+            yield _named(measure, {"unadjusted": _evidence(measure, rows, moves[None])})
     for other, sums in other_sums(
         measures[populations:], scored.whole, block.others, block.at_risk, scored.retentions
     ):
@@ -292,6 +295,15 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored, given: _Sc
     if plan.shares:
         terms = table.Terms.of(plan, encoding)
         yield {"table": terms.sums(block.codes, rows.treated, table.table_weights(plan, rows), rows.shares)}
+
+
+def _effects(scored: _Scored) -> Floats:
+    """Each row's doubly robust score."""
+    rows, outcome = scored.rows, scored.outcome
+    errors = rows.weights * outcome.recorded * outcome.residual
+    return floats(
+        rows.members * (outcome.means[1] - outcome.means[0]) + np.where(rows.treated, errors, -errors)
+    )
 
 
 def _model_checks(plan: ScorePlan, scored: _Scored) -> Named:
