@@ -33,6 +33,8 @@ With about 32 treated patients in the rest, the contrast covered 179 of 189 draw
 **What failed.** I had decided to put every indicator in. A subgroup of treated patients alone then made the other subgroups and the curves seven times as wide.
 Its slope in the model of treatment found it in eight of nine sizes. In the largest, learned terms took most of that slope. The Census's counts find it there, and are too rough in a small study, so `planning/barred_subgroups.py` uses both.
 
+My first test of a clear move allowed about one standard error. That gave false alarms where one reading was far more precise than the other, so it now takes three times the root of the gap in their variances, if that is more.
+
 **What it costs.**
 
 - Such a study takes up to twice as long, or three times if a subgroup is barred. Other studies have the same requests as before.

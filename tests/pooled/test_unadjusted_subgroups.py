@@ -106,6 +106,14 @@ def test_the_headline_keeps_its_covariates_and_spans_the_effect_given_the_subgro
         assert width(found.effect) < 1.2 * width(alone.effect)
 
 
+def test_chance_imbalance_in_a_strong_risk_factor_is_not_taken_for_confounding():
+    for rng in map(np.random.default_rng, range(10)):
+        age, (icu, treated) = rng.normal(size=3000), rng.random((2, 3000)) < 0.5
+        site = {"age": age, "icu": icu, "treated": treated, "stay": 6 * icu + rng.normal(size=3000)}
+        found = Hospitals({"only": site}).run(STUDY | {"subgroups": {"critical": "icu = 1"}}).estimate
+        assert not any("subgroups too" in each for each in found.warnings)
+
+
 def test_its_follow_up_may_stop_short_of_a_late_harm():
     rng = np.random.default_rng(6)
     age, (recent, treated) = rng.normal(size=12_000), rng.random((2, 12_000)) < 0.4

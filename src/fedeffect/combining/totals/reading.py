@@ -109,9 +109,8 @@ class Reading:
         if plain is None or given is None or plain is given:
             return 0.0
         control, treated = (given.values - plain.values).tolist()
-        chance = math.sqrt(total(np.square([plain.standard_error(), given.standard_error()])))
         noise = math.sqrt(total(plain.noise + given.noise))
-        return (treated - control) * (abs(treated - control) > chance + _SURE * noise)
+        return (treated - control) * (abs(treated - control) > _by_chance(plain, given) + _SURE * noise)
 
     def by_other_subgroups(self, subgroup: Measure) -> float:
         """How far its effect may rise without adjusting for the others, which may follow treatment.
@@ -119,10 +118,12 @@ class Reading:
         Where its own move could be chance, it takes the whole cohort's.
         """
         part, arms = self.totals.part(f"unadjusted {subgroup.name}"), self.totals.means(subgroup)
-        if not self.mixes_indicators or part is None or arms is None:
+        plain, given = (each.totals.means(subgroup.plan.headline) for each in (self, self.given_subgroups))
+        if not (self.mixes_indicators and part and arms and plain and given):
             return 0.0
         move, noise = (np.append(part.values, np.sqrt(part.variances)) / arms.denominators[0]).tolist()
-        return float(move) if abs(move) > arms.standard_error() + _SURE * noise else -self.by_subgroups
+        chance = _by_chance(plain, given) * arms.standard_error() / given.standard_error()
+        return float(move) if abs(move) > chance + _SURE * noise else -self.by_subgroups
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""
@@ -322,6 +323,15 @@ class Reading:
 
     def with_bias_of(self, network: "Reading") -> "Reading":
         return replace(self, model_bias=network.bias + network.by_subgroups)
+
+
+def _by_chance(plain: TwoArms, given: TwoArms) -> float:
+    """How far apart two sound estimates from the same rows may be.
+
+    Their gap has about the gap in their variances (Hausman), though that is too rough to trust near 0.
+    """
+    first, second = np.square([plain.standard_error(), given.standard_error()]).tolist()
+    return math.sqrt(max(first + second, 9 * abs(first - second)))
 
 
 def furthest_mean(measure: Measure) -> float:
