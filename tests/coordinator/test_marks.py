@@ -118,6 +118,16 @@ async def test_every_mark_of_a_sound_history_holds_after_any_number_of_starts(tm
     assert len({*marks}) == 4
 
 
+async def test_an_era_gets_no_notice_until_its_restore_has_raised_its_doubts(tmp_path):
+    home, _ = await gone_back(tmp_path, {})
+    shutil.rmtree(home.data)
+    home_record.restore(tmp_path / "latest/ledger", home, adopt=False)
+    async with running(home) as (store, call):
+        with pytest.raises(ledger.Unavailable, match="not over"):
+            await call()
+        assert await store.get(f"marks/{store.era}/notice") is None
+
+
 @pytest.mark.parametrize("has_lost_more", [False, True])
 async def test_a_list_that_a_home_writes_again_makes_up_only_for_a_lost_list(tmp_path, has_lost_more):
     home_record.found(home := machine(network(tmp_path), tmp_path / "home"))

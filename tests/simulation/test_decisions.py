@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
+from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state import records
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import site_api
@@ -286,6 +288,30 @@ def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_i
         await asyncio.sleep(20)
         listed = await main.call(lambda coordinator: coordinator.network.sites())
         assert main.disk.book.log.standing("doubt") and SITE in {each.site for each in listed.sites}
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_restore_that_release_040_had_served_is_not_repeated(monkeypatch):
+    async def as_in_040(restores, era):
+        await restores._write(f"marks/{era}/notice")
+
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        with monkeypatch.context() as earlier:
+            earlier.setattr(Restores, "_begin", as_in_040)
+            earlier.setattr(records, "RESTORED", "unknown-to-040/")
+            await restore(world, world.pick().image())
+            await asyncio.sleep(5)
+        for coordinator in world.machines.values():
+            coordinator.crash()
+        await restart(world, list(world.machines.values()))
+        await asyncio.sleep(5)
+        upgraded = world.pick().run.coordinator
+        assert upgraded.restores.may_serve() and not upgraded.components.ledger_cache.roster.unconfirmed
 
     simulate(scenario, 0, sizes=(3,))
 

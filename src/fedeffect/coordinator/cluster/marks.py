@@ -24,9 +24,11 @@ from msgspec import msgpack
 
 from fedeffect.coordinator.cluster.eras import MARKS, Eras, era_in, original_of
 from fedeffect.coordinator.cluster.history import History, Mark
+from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import DiskFull, Ledger, Unavailable
+from fedeffect.ledger.timeline import FIRST_ERA
 
 log = logging.getLogger(__name__)
 
@@ -85,11 +87,13 @@ class Marks:
     async def _current_cipher(self) -> AESSIV:
         if self._cipher is None or self._prefix != f"marks/{self._ledger.era}/":
             view = await self._ledger_cache.sync()
-            key = (prefix := f"marks/{self._ledger.era}/") + "secret"
+            key = (prefix := f"marks/{(era := self._ledger.era)}/") + "secret"
             secret = view.get(key) or await self._ledger.create(key, secrets.token_bytes(32))
             if (notice := view.get(prefix + "notice")) is None:
+                if era != FIRST_ERA and view.get(records.RESTORED + era) is None:
+                    raise Unavailable("the restore is not over")  # a notice would say that it was
                 earlier = (value for key, value in view.scan(MARKS) if key.endswith("/notice"))
-                notice = self._eras.announce(self._ledger.era, len(self._ledger.mesh.voters), earlier)
+                notice = self._eras.announce(era, len(self._ledger.mesh.voters), earlier)
                 notice = await self._ledger.create(prefix + "notice", notice)
                 await self._ledger_cache.sync()
             await self._eras.note(notice, self._ledger.status().network)

@@ -20,6 +20,7 @@ from typing import NamedTuple
 import msgspec
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
+from fedeffect.coordinator.cluster.eras import MARKS
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -153,11 +154,12 @@ class Restores:
         era = await self._keeper.restate()
         value = self._ledger_cache.view.get(records.RESTORED + era)
         if value is None and era != FIRST_ERA:
-            value = await self._begin(era)
+            has_served = self._ledger_cache.view.get(f"{MARKS}{era}/notice") is not None
+            value = await (self._write(records.RESTORED + era) if has_served else self._begin(era))
         if era not in (FIRST_ERA, *self._roster.eras):
             number = max(self._roster.eras.values(), default=0) + 1
             await self._keeper.enter(EVERY_SITE, [Decision(kind="era", name=era, number=number)])
-        # The record is empty if release 0.5.0 settled this restore.
+        # The record is empty if an earlier release settled this restore.
         self._restored = msgspec.json.decode(value, type=_Restored) if value else None
         self._era, self._settled_at = era, now()
         self.has_settled.set()
@@ -165,7 +167,7 @@ class Restores:
     async def _begin(self, era: str) -> bytes:
         are_homes_kept, roster = await self._keeper.recall(era), self._roster
         eras = tuple(sorted({FIRST_ERA, *roster.eras} - {era}, key=lambda e: (roster.eras.get(e, 0), e)))
-        went_back = self._ledger_cache.view.count(f"marks/{eras[-1]}/lost/")
+        went_back = self._ledger_cache.view.count(f"{MARKS}{eras[-1]}/lost/")
         decisions = sum(entry.name not in (era, RESTORE + era) for _, entry in roster.decisions)
         await self._doubt(RESTORE + era, {EVERY_SITE, *roster.sites, *roster.logs, *roster.turn_seen_at})
         restored = _Restored(eras, decisions, are_homes_kept and not went_back)
