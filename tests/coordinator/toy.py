@@ -191,7 +191,7 @@ class Caller:
 
     def turned_away(self, coordinator):
         if self.machine:
-            self.machine.watch.turned_away(coordinator, len(self.reaches), asyncio.get_running_loop().time())
+            self.machine.watch.turned_away(coordinator, self.reaches, asyncio.get_running_loop().time())
 
 
 def key_of(task):

@@ -115,7 +115,7 @@ class SiteNode:
         self._machine, self._is_withdrawn = self._membership.machine, self._membership.store.is_withdrawn
         self._in_force = self._membership.store.policy
         watch = self._machine.watch
-        self._dialler.on_turned_away = lambda by, among: watch.turned_away(by, among, time.time())
+        self._dialler.on_turned_away = lambda by, listed: watch.turned_away(by, listed, time.time())
         self._membership.store.reject(*self._responder.approvals.rejected_here())
         self._link = Link(home, gate, self._dialler, events, self._membership)
         self._may_answer = asyncio.Event()

@@ -202,7 +202,7 @@ class Exchanged(Wire, frozen=True):
     Exchange again until the `lease` has the digest of the machine's own log. `era` names the last restore,
     after which a turn's number may be used again. There is no `tally` while revocations may be missing.
     `fork` names the last time that the coordinators started from their disks alone.
-    While those `may_be_old`, an answer begins no watch.
+    While those `may_be_old`, an answer begins no watch. The `voters` are the coordinators that have votes.
     """
 
     holds: tuple[str, ...] = ()
@@ -211,4 +211,5 @@ class Exchanged(Wire, frozen=True):
     era: str = ""
     fork: str = ""
     may_be_old: bool = False
+    voters: tuple[str, ...] = ()
     tally: Tally | None = None

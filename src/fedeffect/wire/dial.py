@@ -12,7 +12,7 @@ import logging
 import math
 import random
 from collections import Counter
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import cycle
@@ -90,7 +90,7 @@ class Dialler:
 
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
         self._home, self._is_learning = home, False
-        self.on_turned_away: Callable[[str, int], None] = lambda coordinator, among: None
+        self.on_turned_away: Callable[[str, Collection[str]], None] = lambda coordinator, listed: None
         self._dial(home.network(), home.network_saved_at())
         self._proxy = Proxy.of(home)
         self._opened: dict[str, Endpoint] = {}
@@ -128,7 +128,7 @@ class Dialler:
             through = self._proxy.options(replica.name) if self._proxy else {}
             self._opened[replica.url].way = {"ssl": self._context, **through}
             self._opened[replica.url].on_turned_away = partial(
-                self.on_turned_away, replica.name, len(self._urls)
+                self.on_turned_away, replica.name, self._network.by_name
             )
 
     def _load_certificate(self) -> None:

@@ -156,8 +156,8 @@ class Work(Wire, frozen=True):
     `requests` has, by hash, small requests of tasks that the poll did not name, in gzip. Fetch any others.
     `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
     The site refuses the rest.
-    `era`, `fork`, `may_be_old` and `tally` are as in an exchange. Exchange again if either of the first two,
-    or the count of revocations, is new.
+    `era`, `fork`, `may_be_old`, `voters` and `tally` are as in an exchange. Exchange again if either of the
+    first two, or the count of revocations, is new.
     """
 
     cursor: str
@@ -175,6 +175,7 @@ class Work(Wire, frozen=True):
     era: str = ""
     fork: str = ""
     may_be_old: bool = False
+    voters: tuple[str, ...] = ()
     tally: Tally | None = None
 
 

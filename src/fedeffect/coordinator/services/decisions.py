@@ -71,6 +71,7 @@ class DecisionService:
             era=self._components.ledger.era,
             fork=self._components.ledger.fork,
             may_be_old=self._ledger_cache.may_be_old(),
+            voters=self._components.ledger.mesh.voters,
             tally=self._restores.tally(),
         )
 

@@ -260,6 +260,7 @@ class SiteService:
             era=era,
             fork=fork,
             may_be_old=ledger_cache.may_be_old(),
+            voters=self._components.ledger.mesh.voters,
             tally=tally,
         )
 

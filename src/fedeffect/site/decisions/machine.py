@@ -109,7 +109,7 @@ class Machine:
         self._starts = {name: before.get(name, is_kept) for name in (news.era, news.fork) if name}
         self._owes_watch |= is_kept and self._starts != before
         if news.tally and self._tally and news.tally.era == self._tally.era and not news.may_be_old:
-            self.watch.begin(now)
+            self.watch.begin(news.voters, now)
         else:
             self.watch.end()
 

@@ -5,6 +5,7 @@ that the rest are no majority. Silence shows nothing, since the machine may be t
 """
 
 import math
+from collections.abc import Collection
 
 GAP_S = 5.0
 """The longest silence that a watch outlasts. It is a judgement: journal/witnessed-restores.md."""
@@ -14,19 +15,21 @@ class Watch:
     def __init__(self) -> None:
         self._until = -math.inf
         self._idle_at: dict[str, float] = {}
+        self._voters: Collection[str] = ()
 
     def is_kept(self, now: float) -> bool:
         return now <= self._until
 
-    def begin(self, now: float) -> None:
-        self._until, self._idle_at = now + GAP_S, {}
+    def begin(self, voters: Collection[str], now: float) -> None:
+        self._until, self._idle_at, self._voters = now + GAP_S, {}, voters
 
     def end(self) -> None:
         self._until = -math.inf
 
-    def turned_away(self, coordinator: str, among: int, now: float) -> None:
-        """Its port is closed, or it says that it cannot serve."""
+    def turned_away(self, coordinator: str, listed: Collection[str], now: float) -> None:
+        """Its port is closed, or it says that it cannot serve. The `listed` may by now be the voters."""
         self._idle_at[coordinator] = now
-        idle = sum(now <= at + 2 * GAP_S for at in self._idle_at.values())
-        if self.is_kept(now) and 2 * idle >= among:
+        idle = {name for name, at in self._idle_at.items() if now <= at + 2 * GAP_S}
+        is_stopped = all(2 * len(idle.intersection(each)) >= len(each) for each in (self._voters, listed))
+        if self.is_kept(now) and is_stopped:
             self._until = now + GAP_S
