@@ -71,7 +71,7 @@ A silence of over 5 s ends the watch. Only a site whose watch lasts into the new
 
 These too were weighed by reasoning. The 5 s is a judgement: a small network's poll takes 1 s, and a starting coordinator holds a call for up to 2 s.
 
-It costs a confirmation after a restore during which the coordinators' machines were off. After a power cut or a reboot of most coordinators, with one site down, no study is accepted until an operator has run `status`.
+It costs a confirmation after a restore during which the coordinators' machines were off. After a reboot of most coordinators with one site down, it also cost an operator's `status`, [which now is seldom needed](reboots-with-a-site-down.md).
 A withdrawn site exchanges its log every 2 s, where it was 5, so that it can keep watch.
 
 ## Limits

@@ -17,9 +17,11 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from fedeffect.client import Client
+from fedeffect.coordinator.cluster.restores import HEARING_S
 from fedeffect.identity.home import Home, write_toml
 from fedeffect.ledger import find_etcd
 from fedeffect.ledger.network import _prefix
+from fedeffect.site.decisions.watch import GAP_S
 from fedeffect.wire import network_api, routes
 from fedeffect.wire.dial import Unreachable
 from fedeffect.wire.mark import KeptMark
@@ -581,6 +583,37 @@ def test_disks_are_taken_for_current_on_the_word_of_a_site_only_if_it_kept_watch
     assert {ask(machines, name, "/v1/studies/unknown")[0] for name in names} == {503}
     machines.start("rural", "site")
     eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)
+
+
+def test_a_reboot_needs_no_operator_if_most_sites_ran_throughout(stack):
+    machines = Machines(stack, ["c1"])
+    for site in ("rural", "city"):
+        enrol(Path(), "site", site)
+        for file in ("patients.parquet", "policy.toml"):
+            shutil.copy(Path("county", file), site)
+        machines.start(site, "site")
+
+    def online():
+        sites = (ask(machines, "c1", "/v1/sites")[1] or {}).get("sites", ())
+        return sum(each["state"] == "online" for each in sites)
+
+    def reboot():
+        machines.running["c1"].send_signal(signal.SIGSTOP)
+        time.sleep(GAP_S + 2)
+        machines.kill("c1")
+        machines.start("c1")
+
+    eventually(lambda: online() == 3)
+    machines.kill("rural")
+    reboot()
+    eventually(lambda: ask(machines, "c1", "/v1/studies/unknown")[0] == 404)
+
+    machines.kill("city")
+    reboot()
+    machines.start("city", "site")
+    eventually(lambda: online() == 2)
+    time.sleep(HEARING_S + 2)
+    assert ask(machines, "c1", "/v1/studies/unknown")[0] == 503
 
 
 def test_coordinators_serve_though_only_some_name_etcd(stack, study):

@@ -50,7 +50,8 @@ UNWITNESSED = (
 
 UNCONFIRMED = (
     "the coordinators have started from disks that may be old; unless a site has kept watch since they "
-    "stopped, they wait for a call from every site, or for an operator's `fedeffect status`"
+    "stopped, or most sites ran throughout, they wait for a call from every site, or for an operator's "
+    "`fedeffect status`"
 )
 
 _REJECTION = "rejection/"
@@ -185,6 +186,7 @@ class Exchange(Wire, frozen=True):
     an earlier run in the same place. A command gives only the `place`. `tally` is the last that it heard.
     `watched` has the `era` or `fork` of an answer, if that was new to the node, and until then it had either
     had news or been turned away by the coordinators, with no silence of over 5 s.
+    It `has_run_on` if this run has had news from coordinators whose disks were known to be current.
     """
 
     holds: Annotated[tuple[Name, ...], Meta(max_length=MAX_ENTRIES)] = ()
@@ -194,6 +196,7 @@ class Exchange(Wire, frozen=True):
     place: Annotated[str, Meta(pattern=r"^\w{0,64}$")] = ""
     tally: Tally | None = None
     watched: Annotated[tuple[Name, ...], Meta(max_length=2)] = ()
+    has_run_on: bool = False
 
 
 class Exchanged(Wire, frozen=True):

@@ -2,11 +2,14 @@
 
 Most of them may be old, or a lone coordinator's may be from before the network grew. A member that knows
 better calls elsewhere, or shows a mark that stops this ledger. But one that does not call shows nothing, and
-one that was away knows nothing. So it takes a site that kept watch, or every site, or an operator.
+one that was away knows nothing. So it takes a site that kept watch, or most sites if they ran throughout, or
+every site, or an operator. journal/reboots-with-a-site-down.md weighs these.
 """
 
+from collections.abc import Collection
 from contextlib import suppress
 
+from fedeffect.coordinator.cluster.restores import HEARING_S
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.waiting import now
@@ -19,6 +22,7 @@ class ColdStart:
         self._ledger, self._ledger_cache = components.ledger, components.ledger_cache
         self._presence = components.presence
         self._callers: set[str] = set()
+        self._vouched_at: dict[str, float] = {}
         self._settled: str | None = None
         self._ledger_cache.may_be_old = self._is_open
 
@@ -48,4 +52,10 @@ class ColdStart:
         if not (members := self._ledger_cache.roster.members().keys()):
             return caller.role in ("site", "operator") or len(self._ledger.mesh.voters) > 1
         unheard = [site for site in members - self._callers if self._presence.silent_s(site, now()) is None]
-        return not unheard or (caller.role == "operator" and is_marked)
+        return not unheard or (caller.role == "operator" and is_marked) or self._have_most_run_on(members)
+
+    def _have_most_run_on(self, members: Collection[str]) -> bool:
+        """It waits a little longer for the rest, any of which may know more."""
+        fork, view = self._ledger.fork, self._ledger_cache.view
+        witnesses = sum(key.rpartition("/")[2] in members for key in view.keys(f"{records.RAN_ON}{fork}/"))
+        return 2 * witnesses > len(members) and now() > self._vouched_at.setdefault(fork, now()) + HEARING_S

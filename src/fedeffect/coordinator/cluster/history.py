@@ -34,6 +34,7 @@ _UPKEEP = (
     records.FENCED,
     records.LISTS,
     records.NETWORKS,
+    records.RAN_ON,
     records.RENEWED,
     records.RESTORED,
     records.TIDIED,

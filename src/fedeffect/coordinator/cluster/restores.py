@@ -125,6 +125,8 @@ class Restores:
             news[self._key(f"shown/{site}/{exchange.place}")] = b""
         for name in sorted({self._era, self._ledger.fork}.intersection(exchange.watched)):
             news[records.WATCHED + name] = b""
+        if exchange.has_run_on and self._ledger_cache.may_be_old():
+            news[f"{records.RAN_ON}{self._ledger.fork}/{site}"] = b""
         for key, value in news.items():
             if self._ledger_cache.view.get(key) is None:
                 await self._write(key, value)

@@ -6,6 +6,7 @@
     fenced/NAME/LOG  no version that was begun before that log's withdrawal can still be written
     restored/ERA     the hospitals' decisions have been gathered after that restore
     watched/FORK     a site kept watch until the ledger had started again, from disks or a backup
+    ran-on/FORK/SITE the site ran throughout, though it may have heard nothing
     revoked/HASH     certificates that are refused
     renewed/SERIAL/T that certificate has been renewed until at least the Unix time T
     dictionary/N     the data dictionary's Nth edition
@@ -44,8 +45,8 @@ SITES, REVOKED, STUDIES, STAGES, EXPORTS = "site/", "revoked/", "study/", "stage
 TIDIED, AGES, FENCED = "tidied/", "age/", "fenced/"
 DECISIONS, TURNS, RESTORED = "decision/", "turn/", "restored/"
 BATCHES, COMMITTEES = "batch/", "committee/"
-RENEWED, WATCHED, WITNESSES, CONFIRMED = "renewed/", "watched/", "witness/", "confirmed/"
-LISTS, NETWORKS = "lists/", "network/"
+WATCHED, WITNESSES, RAN_ON, CONFIRMED = "watched/", "witness/", "ran-on/", "confirmed/"
+RENEWED, LISTS, NETWORKS = "renewed/", "lists/", "network/"
 RESTATED = "Revoked before a restore."
 """The reason of a revocation that a coordinator has written again, from its home."""
 

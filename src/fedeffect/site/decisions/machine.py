@@ -28,7 +28,7 @@ class Machine:
         self.watch = Watch()
         self._starts: dict[str, bool] = {}
         """The network's era and fork, and whether it watched each begin."""
-        self._owes_watch = False
+        self._owes_watch = self._has_run_on = False
         self.lease: Lease | None = None
         self.terms = 0
         """Rises whenever another machine may have answered since this one last could."""
@@ -63,6 +63,7 @@ class Machine:
             place=self._place,
             tally=self._tally,
             watched=tuple(name for name, is_watched in self._starts.items() if is_watched),
+            has_run_on=self._has_run_on,
         )
 
     def exchanged(self, book: Book, reply: Exchanged, asked_at: float, now: float) -> None:
@@ -98,7 +99,7 @@ class Machine:
 
     def refused(self) -> None:
         """A machine that the network shuts out hears no more, so it is no witness."""
-        self._tally = None
+        self._tally, self._has_run_on = None, False
         self.watch.end()
 
     def lost_contact(self) -> None:
@@ -107,9 +108,10 @@ class Machine:
     def _keep_watch(self, news: Exchanged | Work, now: float) -> None:
         is_kept, before = self.watch.is_kept(now), self._starts
         self._starts = {name: before.get(name, is_kept) for name in (news.era, news.fork) if name}
-        self._owes_watch |= is_kept and self._starts != before
+        self._owes_watch |= (is_kept or (news.may_be_old and self._has_run_on)) and self._starts != before
         if news.tally and self._tally and news.tally.era == self._tally.era and not news.may_be_old:
             self.watch.begin(news.voters, now)
+            self._has_run_on = True
         else:
             self.watch.end()
 
