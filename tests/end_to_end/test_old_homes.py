@@ -616,6 +616,18 @@ def test_a_reboot_needs_no_operator_if_most_sites_ran_throughout(stack):
     assert ask(machines, "c1", "/v1/studies/unknown")[0] == 503
 
 
+def test_a_coordinator_that_lags_gives_no_backup_until_it_has_caught_up(stack, study):
+    machines = Machines(stack, ["c1", "c2", "c3"])
+    machines.await_coordinators("c1", "c2", "c3")
+    machines.kill("c3")
+    published = publish(study).rpartition("/")[2]
+    words = "coordinator", "backup", "--home", "c3", "--out", "backup"
+    assert "lacks records" in fedeffect(*words).stderr and not Path("backup").exists()
+    machines.start("c3")
+    eventually(lambda: fedeffect(*words).returncode == 0)
+    assert published.encode() in Path("backup/records.db").read_bytes()
+
+
 def test_coordinators_serve_though_only_some_name_etcd(stack, study):
     machines = Machines(stack, ["c1", "c2", "c3"])
     machines.kill("c1")

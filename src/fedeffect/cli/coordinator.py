@@ -8,11 +8,10 @@ from pathlib import Path
 import click
 
 from fedeffect import coordinator as node
-from fedeffect import ledger
 from fedeffect.cli import options
 from fedeffect.cli.terminal import note
 from fedeffect.console.wording import plural
-from fedeffect.coordinator.cluster import home_record
+from fedeffect.coordinator.cluster import backups, home_record
 from fedeffect.coordinator.cluster.address_book import replacement_mark
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import Grant, Home, read_toml, write_file
@@ -95,8 +94,10 @@ def _accept_on_arrival(grant: Path, member: Home) -> None:
 def backup(home: Path, out: Path, since: Path | None) -> None:
     """Copy this coordinator's records and files, checking every hash. It may be running."""
     _unwind_on_sigterm()
-    files = ledger.back_up(home_record.ledger_folder(Home(home)), out, since=since)
+    files, is_current = backups.back_up(Home(home), out, since)
     note(f"Copied the records and {plural(files, 'file')} to {out}. Keys and settings are not in the copy.")
+    if not is_current:
+        note("This coordinator is not serving, so the others may hold records that the copy lacks.")
 
 
 @coordinator.command()

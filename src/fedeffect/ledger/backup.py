@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from fedeffect.ledger import reached
 from fedeffect.ledger.errors import LedgerError, Unavailable
 from fedeffect.ledger.files import digest_of, kept_whole, make_shelves, path_of
-from fedeffect.ledger.folder import FILES, REACHED, RECORDS, inspected_store, locked
+from fedeffect.ledger.folder import FILES, REACHED, RECORDS, inspected_store, locked, may_be_open
 from fedeffect.ledger.interface import View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.rows import StoreDamaged, StoreView
@@ -45,7 +45,7 @@ def back_up(folder: Path, destination: Path, accept: Accept | None = None, since
         raise LedgerError(f"{destination} is not empty; move its contents away first")
     if since is not None:
         _check_earlier(since, folder, destination)
-    patience_s = FETCHED_WITHIN_S if (folder / f"{RECORDS}-wal").exists() else 0
+    patience_s = FETCHED_WITHIN_S if may_be_open(folder) else 0
     with kept_whole(folder / FILES):
         return _copy(folder, destination, partial(_checked_copy, patience_s=patience_s, since=since), accept)
 

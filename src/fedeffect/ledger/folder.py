@@ -21,6 +21,11 @@ from fedeffect.support.sqlite import keeps_log
 RECORDS, FILES, REACHED = "records.db", "files", "records.db-reached"
 
 
+def may_be_open(folder: Path) -> bool:
+    """False only if its replica has stopped in good order."""
+    return (folder / f"{RECORDS}-wal").exists()
+
+
 @contextmanager
 def locked(folder: Path) -> Iterator[None]:
     """Locks the data folder, since two runs on one disk would count as two witnesses."""

@@ -27,7 +27,7 @@ from fedeffect.coordinator.cluster.history import History, Mark
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.exact.message import sha256
-from fedeffect.ledger import DiskFull, Ledger, Unavailable
+from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
 from fedeffect.ledger.timeline import FIRST_ERA
 
 log = logging.getLogger(__name__)
@@ -143,6 +143,15 @@ class Marks:
         self._lost.add(mark)
         self._position = 0  # so that `latest` looks for it in the present view
         await self._ledger.create(f"{self._prefix}lost/{sha256(value := msgpack.encode(mark))}", value)
+
+
+async def is_in_copy(text: str, view: View, era: str, list_prefix: str) -> bool:
+    """Whether a copy of the ledger has all that the mark stands for."""
+    secret = view.get((prefix := f"{MARKS}{era}/") + "secret")
+    if secret is None or (mark := _unsealed(AESSIV(secret), text.partition(".")[0])) is None:
+        return False
+    await (history := History(prefix, list_prefix)).load(view)
+    return history.has(mark, view)
 
 
 def _unsealed(cipher: AESSIV, text: str) -> Mark | None:
