@@ -179,6 +179,13 @@ def place_of(node: str) -> str:
     return node.partition(".")[0]
 
 
+class Size(Wire, frozen=True):
+    """A table has from `rows` to `most_rows`, as its registration said."""
+
+    rows: Count
+    most_rows: Count | None
+
+
 class Exchange(Wire, frozen=True):
     """A machine's side of reconciling the log: the ids that it `holds`, and `entries` that may be news.
 
@@ -187,6 +194,7 @@ class Exchange(Wire, frozen=True):
     `watched` has the `era` or `fork` of an answer, if that was new to the node, and until then it had either
     had news or been turned away by the coordinators, with no silence of over 5 s.
     It `has_run_on` if this run has had news from coordinators whose disks were known to be current.
+    A node in doubt repeats the size that it last `registered`, which a restore may have lost.
     """
 
     holds: Annotated[tuple[Name, ...], Meta(max_length=MAX_ENTRIES)] = ()
@@ -197,6 +205,7 @@ class Exchange(Wire, frozen=True):
     tally: Tally | None = None
     watched: Annotated[tuple[Name, ...], Meta(max_length=2)] = ()
     has_run_on: bool = False
+    registered: Size | None = None
 
 
 class Exchanged(Wire, frozen=True):

@@ -8,7 +8,7 @@ from typing import Literal
 
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.watch import Watch
-from fedeffect.wire.decisions import Exchange, Exchanged, Lease, Tally, names, place_of
+from fedeffect.wire.decisions import Exchange, Exchanged, Lease, Size, Tally, names, place_of
 from fedeffect.wire.site_api import Work
 
 BREAK_S = 20.0
@@ -30,6 +30,7 @@ class Machine:
         """The network's era and fork, and whether it watched each begin."""
         self._owes_watch = self._has_run_on = False
         self.lease: Lease | None = None
+        self.registered: Size | None = None
         self.terms = 0
         """Rises whenever another machine may have answered since this one last could."""
         self._turn = "", 0
@@ -64,6 +65,7 @@ class Machine:
             tally=self._tally,
             watched=tuple(name for name, is_watched in self._starts.items() if is_watched),
             has_run_on=self._has_run_on,
+            registered=self.registered if book.log.standing("doubt") and not book.is_withdrawn else None,
         )
 
     def exchanged(self, book: Book, reply: Exchanged, asked_at: float, now: float) -> None:
