@@ -15,6 +15,7 @@ import msgspec
 import pytest
 
 from fedeffect import coordinator, ledger
+from fedeffect.cli import network as commands
 from fedeffect.coordinator.cluster import home_record
 from fedeffect.coordinator.cluster.home_record import ledger_folder, network_name
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
@@ -23,7 +24,7 @@ from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
-from fedeffect.identity.home import Home
+from fedeffect.identity.home import Grant, Home, read_toml
 from fedeffect.identity.pki import Identity
 from fedeffect.wire.decisions import stamped_withdrawal
 from tests.ledger.cluster import eventually
@@ -60,6 +61,20 @@ async def restores(backup, home, adopt=False):
     home_record.restore(backup, home, adopt=adopt)
     async with opened(home) as store:
         return await store.get("key") == b"value"
+
+
+async def test_a_restore_on_a_new_home_keeps_a_replaced_machine_out(authority, backup, tmp_path):
+    await asyncio.sleep(1.1)  # certificates are dated in seconds
+    successor, request = Home(tmp_path / "successor"), tmp_path / "request"
+    request.write_text(successor.request_enrolment(Identity("coordinator", "c0")))
+    for grant in ("grant", "unused"):
+        words = "c0", request, "--authority", authority.path, "--out", tmp_path / grant
+        commands.replace([*map(str, words)], standalone_mode=False)
+        await asyncio.sleep(1.1)
+    successor.accept(read_toml(tmp_path / "grant", Grant))
+    assert await restores(backup, home := machine(authority, tmp_path / "rebuilt"))
+    assert not home.network().is_current(Home(tmp_path / "first").credential())
+    assert all(home.network().is_current(each.credential()) for each in (successor, home))
 
 
 async def test_a_new_machine_takes_its_own_networks_backup(authority, backup, tmp_path):

@@ -189,7 +189,10 @@ def confirm(authority: Path, home: Path, accept_loss: bool) -> None:
     with Client(home) as client:
         health: network_api.Health = client.call(routes.COORDINATORS)
         word = network_api.Confirmation(
-            era=health.era, revoked=tuple(sorted(own.revoked())), accepts_loss=accept_loss
+            era=health.era,
+            revoked=tuple(sorted(own.revoked())),
+            replaced=own.replaced(),
+            accepts_loss=accept_loss,
         )
         client.call(routes.CONFIRM, structs.replace(word, signature=own.signature(word.signed)))
     note("The network has the authority's revocations. `fedeffect status` shows who must run `site rejoin`.")
@@ -315,3 +318,4 @@ def replace(coordinator: str, request: Path, authority: Path, home: Path | None,
         _move(_replica(coordinator), authority, home)
     context = click.get_current_context()
     context.invoke(sign, role="coordinator", name=name, request=request, authority=authority, out=out)
+    Authority(authority).keep_replaced(name, request.read_text(encoding="ascii", errors="replace"))

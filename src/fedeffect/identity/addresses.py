@@ -1,6 +1,6 @@
 """A network's coordinators and their addresses: what `network.toml` holds, and what members are told."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import combinations
 from typing import TYPE_CHECKING
 
@@ -130,6 +130,14 @@ class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
             f"{name}/signed": signed_until,
         }
         return msgspec.structs.replace(self, revision=revision, since=since)
+
+    def without_lost(self, replaced: Mapping[str, int], least: int = 0) -> "Network":
+        """The same list, with each of these replacements that it lacks."""
+        network = self
+        for name, until in sorted(replaced.items()):
+            if name in network.by_name and network.signed_until(name) < until:
+                network = network.replaced(name, until, least)
+        return network
 
     def left_with(self, leaving: tuple[Replica, ...]) -> "Network":
         """The same list, once all but these have left."""

@@ -109,7 +109,9 @@ class Authority:
             own=(certificate, *self._reissued(certificate, starts)),
             issuer=pki.issuer_certificate(certificate, grant.members_root, self._key("members")),
         )
-        return replace(grant, revoked=tuple(sorted(self.revoked())), renewals=renewals)
+        return replace(
+            grant, revoked=tuple(sorted(self.revoked())), renewals=renewals, replaced=self.replaced()
+        )
 
     def keep_network(self, network: Network) -> None:
         write_toml(self.path / "network.toml", network)
@@ -156,6 +158,15 @@ class Authority:
 
     def keep_revoked(self, serials: Collection[str]) -> None:
         Home(self.path).keep_revoked(serials)
+
+    def replaced(self) -> dict[str, int]:
+        return Home(self.path).replaced()
+
+    def keep_replaced(self, coordinator: str, request_pem: str) -> None:
+        """Notes that this request's key, which has been granted, takes the place of all earlier ones."""
+        issued = self.issued_to(pki.Identity("coordinator", coordinator))
+        own = (each.enrolled for each in issued if pki.has_key_of(self._certificate(each), request_pem))
+        Home(self.path).keep_replaced({coordinator: int(min(own)) - 1})
 
     def _certificate(self, held: pki.Credential) -> str:
         return read_certificate(self.path / "issued" / f"{held.serial}.pem")

@@ -19,7 +19,7 @@ import os
 import secrets
 import ssl
 import tempfile
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -55,6 +55,8 @@ class Grant(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     revoked: tuple[str, ...] = ()
     """The marks of revoked certificates, for a coordinator: it may restore a backup that lacks them."""
     renewals: Renewals | None = None
+    replaced: dict[str, int] = {}
+    """For a coordinator, as `Home.replaced` gives it."""
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,18 @@ class Home:
         write_file(folder / f"{hashlib.sha256(content).hexdigest()[:16]}.json", content)
         for parent in folder.parents[:2]:
             sync_path(parent)
+
+    def replaced(self) -> dict[str, int]:
+        """For each coordinator that has been replaced, the time by which the lost machines had enrolled."""
+        return read_toml(self._replaced_file, dict[str, int]) if self._replaced_file.exists() else {}
+
+    def keep_replaced(self, replaced: Mapping[str, int]) -> None:
+        self._replaced_file.parent.mkdir(mode=0o700, exist_ok=True)
+        write_toml(self._replaced_file, dict(sorted([*self.replaced().items(), *replaced.items()])))
+
+    @property
+    def _replaced_file(self) -> Path:
+        return self.path / "record" / "replaced.toml"
 
     def network(self) -> Network:
         self._require_enrolment()
@@ -149,6 +163,8 @@ class Home:
         write_file(self.granted_file, "\n".join(grant.network.by_name).encode())
         if grant.revoked:
             self.keep_revoked(grant.revoked)
+        if grant.replaced:
+            self.keep_replaced(grant.replaced)
         if not knows_later:
             network = own.updated(grant.network) if own and not grant.network.is_local else grant.network
             write_toml(self.path / "network.toml", network)

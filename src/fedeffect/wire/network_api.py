@@ -88,17 +88,19 @@ class Confirmation(Wire, frozen=True):
 
     The operator who sends it may be among them, so it needs the `signature` of the members' root.
     It is refused if sites had heard of more revocations, unless it `accepts_loss`.
+    For each coordinator that was `replaced`, it gives the Unix time by which the lost machine had enrolled.
     """
 
     era: Name
     revoked: tuple[Name, ...]
+    replaced: dict[Name, Count] = msgspec.field(default_factory=dict)
     accepts_loss: bool = False
     signature: bytes = b""
 
     @property
     def signed(self) -> bytes:
         return b"fedeffect confirmation\0" + msgspec.msgpack.encode(
-            (self.era, self.revoked, self.accepts_loss)
+            (self.era, self.revoked, sorted(self.replaced.items()), self.accepts_loss)
         )
 
 

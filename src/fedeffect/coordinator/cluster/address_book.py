@@ -9,7 +9,7 @@ The list only says who should vote, and where they are. The ledger changes its v
 
 import asyncio
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -132,7 +132,14 @@ class AddressBook:
                     mark.unlink()
                     log.warning("the keys of the machine that this one replaces are now refused")
                 elif is_seated:
-                    await self._store(network.replaced(name, until, await self._least_revision()))
+                    await self.shut_out({name: until})
+
+    async def shut_out(self, replaced: Mapping[str, int]) -> None:
+        while True:
+            network = await self.latest()
+            revised = network.without_lost(replaced, await self._least_revision())
+            if revised == network or await self._store(revised) == revised:
+                return
 
     async def hear(self, tidings: network_api.Tidings) -> None:
         """The ledger learns whom to wait for before anything is written, since it may be about to start."""

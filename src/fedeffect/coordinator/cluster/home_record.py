@@ -90,6 +90,7 @@ def restore(backup: Path, home: Home, *, adopt: bool) -> int:
             origin = replace(origin, timeline=(own, *origin.timeline))
         if later := stored_list(list_prefix(home), view):
             home.learn(later)  # the grant may come from an old copy of the authority
+        home.learn(home.network().without_lost(home.replaced()))
         return origin
 
     return ledger.restore(backup, ledger_folder(home), accept)
