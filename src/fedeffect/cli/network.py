@@ -123,13 +123,14 @@ def _record(authority: Authority, marks: set[str]) -> None:
 def members(authority: Path, home: Path | None, as_json: bool) -> None:
     """List every certificate issued, with its expiry and whether it has been revoked."""
     issued, revoked = Authority(authority).issued(), Authority(authority).revoked()
-    listed = None
+    listed, renewed = None, network_api.Renewed({})
     if home is not None:
         with Client(home) as client:
             refused = _network_revocations(Authority(authority), home, client)
-            renewed, listed = client.call(routes.RENEWED).expires, client.call(routes.NETWORK)
+            renewed, listed = client.call(routes.RENEWED), client.call(routes.NETWORK)
         issued = [
-            structs.replace(each, expires=max(each.expires, renewed.get(each.serial, 0))) for each in issued
+            structs.replace(each, expires=max(each.expires, renewed.expires.get(each.serial, 0)))
+            for each in issued
         ]
         _record(Authority(authority), refused)
         if lost := revoked - refused:
@@ -146,6 +147,8 @@ def members(authority: Path, home: Path | None, as_json: bool) -> None:
             return "removed"
         if held.expires > time.time():
             return "valid"
+        if not held.is_final and renewed.restored_at > max(held.issued, time.time() - held.lifetime_s):
+            return "unknown since the restore"
         return "expired" if home or held.is_final else "unknown without --home"
 
     rows = ([c.identity.role, c.identity.name, standing(c), moment(c.expires), c.serial] for c in issued)

@@ -182,7 +182,7 @@ async def _listen(
     scratch.mkdir(mode=0o700)
     metrics, results = Metrics(coordinator, lambda: renewer.held.expires), Results(coordinator, documents)
     handlers = Handlers(coordinator, record, book, renewer, results, metrics, scratch)
-    authoriser = Authoriser(home, coordinator, record, book, metrics)
+    authoriser = Authoriser(home, coordinator, record, book, renewer, metrics)
     authoriser.add(handlers.changes(), sync_first=True)
     authoriser.add(handlers.reads(), sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)

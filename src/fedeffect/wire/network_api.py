@@ -112,9 +112,13 @@ class Revoked(Wire, frozen=True):
 
 
 class Renewed(Wire, frozen=True):
-    """By the serial number of each first certificate, the Unix time at which its latest renewal expires."""
+    """By the serial number of each first certificate, the Unix time at which its latest renewal expires.
+
+    A renewal from before the Unix time `restored_at` may be missing, until its holder calls.
+    """
 
     expires: dict[str, float]
+    restored_at: float = 0.0
 
 
 class Change(Wire, frozen=True):

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from fedeffect import ledger
-from fedeffect.coordinator.cluster.eras import MARKS, era_in
+from fedeffect.coordinator.cluster.eras import MARKS, rank_of
 from fedeffect.coordinator.cluster.herald import tell_the_absent
 from fedeffect.coordinator.cluster.home_record import (
     RETRY_S,
@@ -220,9 +220,7 @@ class AddressBook:
 
     async def _least_revision(self) -> int:
         """The era's rank. Members may hold revisions that a restore has lost, and take only a higher one."""
-        key = f"{MARKS}{self._ledger.era}/notice"
-        notice = (await self._ledger.view_of(key)).get(key)
-        return era_in(notice).rank if notice else 0
+        return rank_of(self._ledger.era, await self._ledger.view_of(MARKS))
 
     async def _check(self, network: Network, revised: Network) -> None:
         status = self._ledger.status()

@@ -21,6 +21,7 @@ from msgspec import DecodeError, msgpack
 from fedeffect.exact.message import sha256
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home, read_certificate, read_key, write_file
+from fedeffect.ledger import View
 from fedeffect.ledger.record import fingerprint_of
 from fedeffect.ledger.timeline import FIRST_ERA
 
@@ -49,6 +50,11 @@ def _decoded(notice: bytes) -> _Notice:
 def era_in(notice: bytes) -> Era:
     """For a notice from the ledger, which needs no check."""
     return _decoded(notice).era
+
+
+def rank_of(era: str, view: View) -> int:
+    notice = view.get(f"{MARKS}{era}/notice")
+    return era_in(notice).rank if notice else 0
 
 
 def original_of(notice: bytes) -> bytes:

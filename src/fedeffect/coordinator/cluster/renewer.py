@@ -7,12 +7,14 @@ from contextlib import suppress
 from cachetools import TTLCache
 
 from fedeffect.console.wording import moment
+from fedeffect.coordinator.cluster.eras import MARKS, rank_of
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home, read_key
 from fedeffect.ledger import Unavailable
+from fedeffect.ledger.timeline import FIRST_ERA
 from fedeffect.wire.network_api import Renewed
 
 log = logging.getLogger(__name__)
@@ -27,8 +29,8 @@ class Renewer:
         self._home, self._components, self._network = home, coordinator.components, coordinator.network
         self._health = coordinator.gossip.health_monitor
         self.held = home.credential()
-        self._unrecorded: str | None = None
-        """The serial number of its first certificate, while the ledger has yet to hear of a renewal."""
+        self._noted: dict[str, tuple[str, float]] = {}
+        """By serial number, the era and expiry that were last recorded."""
 
     async def renew(self, certificate: bytes) -> str:
         """For a caller whose standing has been checked."""
@@ -44,10 +46,28 @@ class Renewer:
         await self._record(held.serial, held)
         return renewed
 
+    async def note(self, held: pki.Credential) -> None:
+        """Records a caller's renewal again, since a restore may have lost it."""
+        era = self._components.ledger.era
+        is_renewal = held.expires > held.issued + held.lifetime_s
+        if is_renewal and era != FIRST_ERA and self._noted.get(held.serial) != (era, held.expires):
+            with suppress(Unavailable):
+                await self._record(held.serial, held)
+                self._noted[held.serial] = era, held.expires
+
     async def renewed(self) -> Renewed:
-        view = await self._components.ledger.view_of(records.RENEWED)
+        view = await self._components.ledger.view_of(records.RENEWED, MARKS)
         entries = (key.split("/") for key in view.keys(records.RENEWED))
-        return Renewed({serial: float(expires) for _, serial, expires in entries})
+        restored_at = rank_of(self._components.ledger.era, view)
+        return Renewed({serial: float(expires) for _, serial, expires in entries}, restored_at)
+
+    async def _record_own(self) -> None:
+        case = self._components.ledger.era, self.held.expires
+        if self._noted.get(self.held.serial) != case:
+            renewals = await asyncio.to_thread(self._home.renewals)
+            if renewals and (first := pki.credential(renewals.own[0])) != self.held:
+                await self._record(first.serial, self.held)
+            self._noted[self.held.serial] = case
 
     async def _record(self, serial: str, held: pki.Credential) -> None:
         """The expiry is rounded down, so that a member who keeps asking adds about one record a day."""
@@ -68,10 +88,9 @@ class Renewer:
                 log.warning("certificate", extra={"cause": f"this coordinator {warning}"})
                 logged[warning] = None
             self._health.warning = warning
-            if self._unrecorded and has_majority:
-                with suppress(Unavailable):
-                    await self._record(self._unrecorded, self.held)
-                    self._unrecorded = None
+            if has_majority:
+                with suppress(Unavailable, OSError, ValueError):  # the warning tells of a fault in the home
+                    await self._record_own()
             await asyncio.sleep(LOOK_S)
 
     async def review_sites(self) -> None:
@@ -94,7 +113,6 @@ class Renewer:
             if pki.credential(due) != self.held:
                 self._home.renew(due)
                 self.held = pki.credential(due)
-                self._unrecorded = pki.credential(renewals.own[0]).serial
                 log.info("renewed", extra={"expires": moment(self.held.expires)})
         if today > self.held.overdue_at:
             return f"has no certificate for after {moment(self.held.expires)}: {BY_HAND}"

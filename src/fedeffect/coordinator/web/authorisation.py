@@ -14,6 +14,7 @@ from fedeffect.coordinator.cluster.cold_start import ColdStart
 from fedeffect.coordinator.cluster.eras import Eras
 from fedeffect.coordinator.cluster.home_record import HomeRecord, list_prefix
 from fedeffect.coordinator.cluster.marks import Marks
+from fedeffect.coordinator.cluster.renewer import Renewer
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.waiting import now
@@ -50,12 +51,18 @@ _PLAIN_PART = re.compile(r"\{(\w+)\}")
 
 class Authoriser:
     def __init__(
-        self, home: Home, coordinator: Coordinator, record: HomeRecord, book: AddressBook, metrics: Metrics
+        self,
+        home: Home,
+        coordinator: Coordinator,
+        record: HomeRecord,
+        book: AddressBook,
+        renewer: Renewer,
+        metrics: Metrics,
     ) -> None:
         components = coordinator.components
         self._record, self._restores, self._cold_start = record, coordinator.restores, ColdStart(components)
         eras = Eras(home, book.has_removed, components.calendar)
-        self._book = book
+        self._book, self._renewer = book, renewer
         self._marks = Marks(components.ledger, components.ledger_cache, eras, list_prefix(home))
         self._ledger_cache, self._presence, self._metrics = (
             components.ledger_cache,
@@ -133,6 +140,7 @@ class Authoriser:
         self._require_standing(held)
         if route not in _UNMARKED:
             await self._marks.check(request.headers.get(api.MARK_HEADER))
+            await self._renewer.note(held)
         call = Call(request, held, certificate)
         call.check_query(route)
         reply = await self._unless_in_doubt(route, handler, call)
