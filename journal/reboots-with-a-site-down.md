@@ -31,5 +31,5 @@ A network of two sites with one down still waits.
 
 ## Health stays 200 meanwhile
 
-After a restore, reads get 503 until the revocations are known to be whole, while `/v1/health` answers 200. That is kept. The doubt is the same on every coordinator, and it ends only through calls from sites or an operator.
+After a restore, reads get 503 until the revocations are known to be whole, while `/v1/health` answers 200. That is kept, and its `warnings` now say so. The doubt is the same on every coordinator, and it ends only through calls from sites or an operator.
 A load balancer that dropped every coordinator would block those calls, and a probe that restarted them would end the sites' watch.

@@ -81,7 +81,7 @@ class Handlers:
             routes.DICTIONARY: lambda _: self._dictionary.show(),
             routes.DRAFT: lambda _: self._dictionary.draft(),
             routes.SITES: lambda _: self._network.sites(),
-            routes.HEALTH: lambda _: self._network.health(),
+            routes.HEALTH: self._health,
             routes.COORDINATORS: self._coordinators,
             routes.REVOKED: lambda _: self._network.revoked(),
             routes.RENEWED: lambda _: self._renewer.renewed(),
@@ -255,6 +255,15 @@ class Handlers:
     async def _renew(self, call: Call) -> web.Response:
         renewed = await self._renewer.renew(call.certificate)
         return content([renewed.encode()], FILE)
+
+    async def _health(self, _: Call) -> network_api.Health:
+        """A restore's doubt is no sickness: only calls end it, so a load balancer must let them through."""
+        health = await self._network.health()
+        try:
+            self._restores.require_revocations()
+        except Unavailable as error:
+            return replace(health, warnings=(*health.warnings, f"Most calls get 503: {error}."))
+        return health
 
     async def _coordinators(self, _: Call) -> network_api.Health:
         """Reads the latest list first, so that a change of coordinators shows as soon as it
