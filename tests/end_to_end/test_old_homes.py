@@ -9,16 +9,20 @@ import time
 import urllib.error
 import urllib.request
 from contextlib import chdir, closing, suppress
+from datetime import timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
 from msgspec import to_builtins
 from msgspec.structs import replace
 
+from fedeffect.cli import network as commands
 from fedeffect.client import Client
 from fedeffect.coordinator.cluster.restores import HEARING_S
-from fedeffect.identity.home import Home, write_toml
+from fedeffect.identity import pki
+from fedeffect.identity.home import Home, read_certificate, read_key, write_toml
 from fedeffect.ledger import find_etcd
 from fedeffect.ledger.network import _prefix
 from fedeffect.site.decisions.watch import GAP_S
@@ -622,10 +626,67 @@ def test_a_coordinator_that_lags_gives_no_backup_until_it_has_caught_up(stack, s
     machines.kill("c3")
     published = publish(study).rpartition("/")[2]
     words = "coordinator", "backup", "--home", "c3", "--out", "backup"
-    assert "lacks records" in fedeffect(*words).stderr and not Path("backup").exists()
+    assert "lacks records" in fedeffect(*words, expect=2).stderr and not Path("backup").exists()
     machines.start("c3")
-    eventually(lambda: fedeffect(*words).returncode == 0)
+    eventually(lambda: ask(machines, "c3", "/v1/health")[0] == 200)
+    fedeffect(*words)
     assert published.encode() in Path("backup/records.db").read_bytes()
+
+
+def test_a_hospital_that_neither_backup_nor_home_knows_is_listed_at_its_own_size(stack):
+    machines = Machines(stack, ["c1"])
+    step("coordinator", "backup", "--home", "c1", "--out", "backup")
+    enrol(Path(), "site", "rural")
+    for file in ("patients.parquet", "policy.toml"):
+        shutil.copy(Path("county", file), "rural")
+    machines.start("rural", "site")
+
+    def listed(state):
+        sites = (ask(machines, "c1", "/v1/sites")[1] or {}).get("sites", ())
+        return {each["site"]: each["rows"] for each in sites if each["state"] == state}
+
+    rows = eventually(lambda: listed("online").get("rural"))
+    machines.kill("c1")
+    for folder in ("c1/data", "c1/record/decisions"):
+        shutil.rmtree(folder)
+    step("coordinator", "restore", "backup", "--home", "c1")
+    for site in ("county", "rural"):
+        machines.kill(site)
+    machines.start("c1")
+    machines.start("rural", "site")
+    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
+    warnings = ask(machines, "c1", "/v1/health")[1]["warnings"]
+    step("network", "confirm", "--authority", "authority", "--home", "operator")
+    assert eventually(lambda: listed("stuck").get("rural")) == rows
+    assert "network confirm" in warnings[0] and not ask(machines, "c1", "/v1/health")[1]["warnings"]
+
+
+def test_a_renewal_that_a_restore_lost_is_not_listed_as_expired(stack, monkeypatch, capsys):
+    machines, home = Machines(stack, ["c1"]), Home(Path("bo"))
+    step("coordinator", "backup", "--home", "c1", "--out", "backup")
+    first, signer = home.credential(), Home(Path("c1"))
+    certificate, key = read_certificate(home.keys / "certificate.pem"), read_key(signer.keys / "key.pem")
+    with monkeypatch.context() as later:
+        later.setattr(pki, "BACKDATE", pki.BACKDATE + timedelta(days=30))
+        renewal = pki.renewed(
+            pki.to_der(certificate), signer.renewals().issuer, key, time.time() + 30 * pki.DAY_S
+        )
+    home.renew(renewal)
+    machines.kill("c1")
+    shutil.rmtree("c1/data")
+    step("coordinator", "restore", "backup", "--home", "c1")
+    machines.start("c1")
+    eventually(lambda: ask(machines, "c1", "/v1/health", member="ada")[0] == 200)
+    step("network", "confirm", *(words := ["--authority", "authority", "--home", "operator"]))
+    monkeypatch.setattr(commands, "time", SimpleNamespace(time=lambda: first.expires + 0.5))
+
+    def standing():
+        commands.members(words, standalone_mode=False)
+        return next(line for line in capsys.readouterr().out.splitlines() if " bo " in line).split()[2]
+
+    assert standing() == "unknown"
+    assert ask(machines, "c1", "/v1/health")[0] == 200
+    assert standing() == "valid"
 
 
 def test_coordinators_serve_though_only_some_name_etcd(stack, study):

@@ -276,7 +276,8 @@ def test_one_hospitals_decision_that_no_home_has_room_for_silences_no_other(monk
     simulate(scenario, 0, sizes=(3,))
 
 
-def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_in_doubt():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_in_doubt(is_restarted):
     async def scenario(world):
         _, main, standby = await begin(world)
         backup = world.pick().image()
@@ -284,7 +285,10 @@ def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_i
             machine.start()
             await asyncio.sleep(10)
         standby.stop()
+        if is_restarted:
+            main.stop()
         await restore(world, backup)
+        main.start()
         await asyncio.sleep(20)
         listed = await main.call(lambda coordinator: coordinator.network.sites())
         assert main.disk.book.log.standing("doubt") and SITE in {each.site for each in listed.sites}

@@ -278,7 +278,7 @@ def read_toml(path: Path, kind: type[T]) -> T:
     return strict.read_settings(path, kind, HomeError)
 
 
-def write_toml(path: Path, value: msgspec.Struct) -> None:
+def write_toml(path: Path, value: msgspec.Struct | Mapping[str, int]) -> None:
     write_file(path, tomli_w.dumps(msgspec.to_builtins(value), multiline_strings=True).encode())
 
 

@@ -77,6 +77,10 @@ class SiteHome(Home):
     def dates_file(self) -> Path:
         return self.record_folder / "extract-dates.json"
 
+    @property
+    def registered_file(self) -> Path:
+        return self.record_folder / "registered.json"
+
     @cached_property
     def snapshots_folder(self) -> Path:
         return self.data / "snapshots"

@@ -37,7 +37,7 @@ from fedeffect.support.checked import Damaged
 from fedeffect.support.logs import log_as_json
 from fedeffect.support.threads import Threads, bound_starts
 from fedeffect.wire import api, site_api
-from fedeffect.wire.decisions import NOT_LEASED, Exchange, Exchanged
+from fedeffect.wire.decisions import NOT_LEASED, Exchange, Exchanged, Size
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
 
@@ -278,6 +278,7 @@ class SiteNode:
         if registered.withdrawn:
             return
         self._told, self._entry = offer, registered.entry
+        await self._membership.note_registration(Size(rows=offer[0].rows, most_rows=offer[0].most_rows))
         self._events.log("registered")
         self._scheduler.look_again()
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.

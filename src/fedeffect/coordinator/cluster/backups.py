@@ -32,7 +32,7 @@ class _Behind(ledger.LedgerError):
 def back_up(home: Home, destination: Path, since: Path | None = None) -> tuple[int, bool]:
     """The number of files, and whether the copy is known to have all that had been acknowledged."""
     folder = ledger_folder(home)
-    mark = asyncio.run(_latest_mark(home)) if may_be_open(folder) and home.keys.exists() else None
+    mark: str | None = None
 
     def accept(origin: ledger.Origin, view: ledger.View) -> ledger.Origin:
         if mark and not asyncio.run(is_in_copy(mark, view, era_of(origin.timeline), list_prefix(home))):
@@ -44,6 +44,9 @@ def back_up(home: Home, destination: Path, since: Path | None = None) -> tuple[i
 
     give_up_at = time.monotonic() + CATCH_UP_S
     while True:
+        if may_be_open(folder):
+            with suppress(OSError, ValueError):  # a home with damaged keys must still give its records
+                mark = asyncio.run(_latest_mark(home))
         try:
             return ledger.back_up(folder, destination, accept, since), mark is not None
         except _Behind:
@@ -53,12 +56,13 @@ def back_up(home: Home, destination: Path, since: Path | None = None) -> tuple[i
 
 
 async def _latest_mark(home: Home) -> str | None:
-    """None if no coordinator serves."""
+    """None if no coordinator serves. This home's is asked first, since it catches up before it answers."""
+    own = home.coordinator().name
     network, saved_at = home.network(), home.network_saved_at()
     context = trust_only(home.client_context(), lambda held: network.admits(held, saved_at))
     timeout = aiohttp.ClientTimeout(total=CALL_S, sock_connect=CONNECT_S)
     async with client_session(aiohttp.TCPConnector(ssl=context), timeout=timeout) as session:
-        for replica in network.coordinators:
+        for replica in sorted(network.coordinators, key=lambda each: each.name != own):
             with suppress(aiohttp.ClientError, OSError):
                 async with session.get(
                     replica.url + routes.COORDINATORS.path, raise_for_status=True

@@ -54,6 +54,8 @@ class _Restored(msgspec.Struct, frozen=True):
     decisions: int
     may_be_whole: bool
     """False if most homes are new, or a member's mark had shown that they were old."""
+    forgotten: tuple[str, ...] = ()
+    """The sites that the homes knew, and the backup did not."""
 
     def is_behind(self, tally: Tally) -> bool:
         return tally.decisions > self.decisions if tally.era == self.eras[-1] else tally.era not in self.eras
@@ -114,6 +116,12 @@ class Restores:
         doubts = self._roster.log(EVERY_SITE).standing("doubt")
         return [doubt for doubt in doubts if enrolled_at <= float(doubt.content)]
 
+    def had_joined(self, site: str, exchange: Exchange) -> bool:
+        """Whether a site with no registration took part before the restore, by its own word or the homes'."""
+        if exchange.registered or (exchange.tally and exchange.tally.era != self._era):
+            return True
+        return bool(exchange.node and self._restored and site in self._restored.forgotten)
+
     async def hear(self, site: str, exchange: Exchange) -> None:
         """Notes what an exchange shows, once its entries are in the ledger."""
         news, tally = {}, exchange.tally
@@ -172,7 +180,8 @@ class Restores:
         went_back = self._ledger_cache.view.count(f"{MARKS}{eras[-1]}/lost/")
         decisions = sum(entry.name not in (era, RESTORE + era) for _, entry in roster.decisions)
         await self._doubt(RESTORE + era, {EVERY_SITE, *roster.sites, *roster.logs, *roster.turn_seen_at})
-        restored = _Restored(eras, decisions, are_homes_kept and not went_back)
+        forgotten = tuple(sorted(roster.machines.keys() - roster.sites.keys()))
+        restored = _Restored(eras, decisions, are_homes_kept and not went_back, forgotten)
         return await self._write(records.RESTORED + era, msgspec.json.encode(restored))
 
     async def _doubt(self, name: str, sites: set[str]) -> None:

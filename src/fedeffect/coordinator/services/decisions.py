@@ -21,6 +21,7 @@ from fedeffect.wire.decisions import (
     Exchanged,
     Kind,
     SealedPolicy,
+    Size,
     names,
     place_of,
     stamped_withdrawal,
@@ -28,8 +29,13 @@ from fedeffect.wire.decisions import (
 
 FENCES_AT_ONCE = 8  # a judgement
 
-_UNDESCRIBED = records.SiteMembership(rows=0, extract_date=None, columns=msgspec.Raw(b"[]"), most_rows=10**9)
-"""Stands for a registration that a restore has lost, while a doubt bars the next. It may be of any size."""
+_ANY_SIZE = Size(rows=0, most_rows=10**9)
+
+
+def _undescribed(size: Size) -> records.SiteMembership:
+    return records.SiteMembership(
+        rows=size.rows, most_rows=size.most_rows, extract_date=None, columns=msgspec.Raw(b"[]")
+    )
 
 
 class DecisionService:
@@ -52,10 +58,8 @@ class DecisionService:
             await self._keeper.enter(site, [Decision(kind="machine", name=exchange.place)])
         await self._keeper.enter(site, exchange.entries)
         await self._restores.hear(site, exchange)
-        has_run_on = exchange.tally is not None and exchange.tally.era != self._components.ledger.era
-        if has_run_on and site in self._roster.unconfirmed and site not in self._roster.sites:
-            await self._components.ledger.create(records.site_key(site, 1), records.encode(_UNDESCRIBED))
-            await self._ledger_cache.sync()
+        if site in self._roster.unconfirmed and self._restores.had_joined(site, exchange):
+            await self._keep_listed(site, exchange.registered or _ANY_SIZE)
         if self._may_take_over(site, exchange):
             key = records.turn_key(site, self._roster.lease(site).turn + 1)
             await self._components.ledger.create(key, exchange.node.encode())
@@ -130,6 +134,13 @@ class DecisionService:
             return False
         since = self._roster.turn_seen_at.get(site)
         return since is None or self._components.presence.should_relieve(site, holder, node, since, now())
+
+    async def _keep_listed(self, site: str, size: Size) -> None:
+        """Stands in for a registration that a restore has lost, while a doubt bars the next."""
+        held, member = self._roster.sites.get(site), _undescribed(size)
+        if held != member and held in (None, _undescribed(_ANY_SIZE)):
+            await self._components.ledger.create(self._roster.next_key(site), records.encode(member))
+            await self._ledger_cache.sync()
 
     def _may_take_over(self, site: str, exchange: Exchange) -> bool:
         holder = self._roster.lease(site).node

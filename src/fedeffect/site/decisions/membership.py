@@ -6,6 +6,9 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+import msgspec
+
+from fedeffect.identity.home import write_file
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Machine, Standing
@@ -13,7 +16,7 @@ from fedeffect.site.decisions.policies import NARROWED
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
-from fedeffect.wire.decisions import Exchange, Exchanged
+from fedeffect.wire.decisions import Exchange, Exchanged, Size
 
 Send = Callable[[Exchange], Awaitable[Exchanged]]
 
@@ -45,6 +48,14 @@ class Membership:
         self._has_claimed = False
         self._compared: tuple[Book, Standing] | None = None
         self._policies: tuple[Policy, Policy] | None = None
+        with suppress(OSError, msgspec.DecodeError):
+            self.machine.registered = msgspec.json.decode(home.registered_file.read_bytes(), type=Size)
+
+    async def note_registration(self, size: Size) -> None:
+        if size != self.machine.registered:
+            self.machine.registered = size
+            with suppress(OSError):
+                await asyncio.to_thread(write_file, self._home.registered_file, msgspec.json.encode(size))
 
     @property
     def standing(self) -> Standing:
