@@ -9,7 +9,6 @@ import time
 import urllib.error
 import urllib.request
 from contextlib import chdir, closing, suppress
-from datetime import timedelta
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -666,11 +665,9 @@ def test_a_renewal_that_a_restore_lost_is_not_listed_as_expired(stack, monkeypat
     step("coordinator", "backup", "--home", "c1", "--out", "backup")
     first, signer = home.credential(), Home(Path("c1"))
     certificate, key = read_certificate(home.keys / "certificate.pem"), read_key(signer.keys / "key.pem")
-    with monkeypatch.context() as later:
-        later.setattr(pki, "BACKDATE", pki.BACKDATE + timedelta(days=30))
-        renewal = pki.renewed(
-            pki.to_der(certificate), signer.renewals().issuer, key, time.time() + 30 * pki.DAY_S
-        )
+    renewal = pki.renewed(
+        pki.to_der(certificate), signer.renewals().issuer, key, time.time() + 30 * pki.DAY_S
+    )
     home.renew(renewal)
     machines.kill("c1")
     shutil.rmtree("c1/data")

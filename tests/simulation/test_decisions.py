@@ -296,6 +296,24 @@ def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_i
     simulate(scenario, 0, sizes=(3,))
 
 
+@pytest.mark.xfail(
+    strict=True, reason="unknown_size_fails_lenient_study: no machine that calls has registered"
+)
+def test_a_forgotten_hospital_has_no_made_up_size_though_only_its_standby_calls():
+    async def scenario(world):
+        _, main, standby = await begin(world)
+        backup = world.pick().image()
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        await restore(world, backup)
+        standby.start()
+        await asyncio.sleep(20)
+        assert world.pick().run.coordinator.components.ledger_cache.roster.sites[SITE].most_rows != 10**9
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 def test_a_restore_that_release_040_had_served_is_not_repeated(monkeypatch):
     async def as_in_040(restores, era):
         await restores._write(f"marks/{era}/notice")

@@ -194,7 +194,7 @@ class Exchange(Wire, frozen=True):
     `watched` has the `era` or `fork` of an answer, if that was new to the node, and until then it had either
     had news or been turned away by the coordinators, with no silence of over 5 s.
     It `has_run_on` if this run has had news from coordinators whose disks were known to be current.
-    A node in doubt repeats the size that it last `registered`, which a restore may have lost.
+    A node repeats the size that it last `registered`, which a restore may have lost.
     """
 
     holds: Annotated[tuple[Name, ...], Meta(max_length=MAX_ENTRIES)] = ()

@@ -38,6 +38,12 @@ def _undescribed(size: Size) -> records.SiteMembership:
     )
 
 
+def _gives_way(held: records.SiteMembership, size: Size) -> bool:
+    """A hospital's machines may have registered different tables, and the largest counts."""
+    before = Size(rows=held.rows, most_rows=held.most_rows)
+    return held == _undescribed(before) and (before == _ANY_SIZE or before.rows < size.rows)
+
+
 class DecisionService:
     def __init__(
         self, components: Components, keeper: DecisionKeeper, restores: Restores, wake: Callable[[str], None]
@@ -138,7 +144,7 @@ class DecisionService:
     async def _keep_listed(self, site: str, size: Size) -> None:
         """Stands in for a registration that a restore has lost, while a doubt bars the next."""
         held, member = self._roster.sites.get(site), _undescribed(size)
-        if held != member and held in (None, _undescribed(_ANY_SIZE)):
+        if held is None or (size != _ANY_SIZE and _gives_way(held, size)):
             await self._components.ledger.create(self._roster.next_key(site), records.encode(member))
             await self._ledger_cache.sync()
 

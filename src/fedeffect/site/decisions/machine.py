@@ -65,7 +65,7 @@ class Machine:
             tally=self._tally,
             watched=tuple(name for name, is_watched in self._starts.items() if is_watched),
             has_run_on=self._has_run_on,
-            registered=self.registered if book.log.standing("doubt") and not book.is_withdrawn else None,
+            registered=None if book.is_withdrawn else self.registered,
         )
 
     def exchanged(self, book: Book, reply: Exchanged, asked_at: float, now: float) -> None:
