@@ -23,7 +23,9 @@ from fedeffect.coordinator.cluster.restores import HEARING_S
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home, read_certificate, read_key, write_toml
 from fedeffect.ledger import find_etcd
+from fedeffect.ledger.folder import inspected_store
 from fedeffect.ledger.network import _prefix
+from fedeffect.ledger.rows import StoreView
 from fedeffect.site.decisions.watch import GAP_S
 from fedeffect.wire import network_api, routes
 from fedeffect.wire.dial import Unreachable
@@ -644,8 +646,11 @@ def test_a_hospital_that_neither_backup_nor_home_knows_is_listed_at_its_own_size
         sites = (ask(machines, "c1", "/v1/sites")[1] or {}).get("sites", ())
         return {each["site"]: each["rows"] for each in sites if each["state"] == state}
 
-    rows = eventually(lambda: listed("online").get("rural"))
+    eventually(Path("rural/record/registered.json").exists)
     machines.kill("c1")
+    with inspected_store(Path("c1/data/ledger")) as store:  # a new site may register more than once
+        registrations = StoreView(store.rows, store.rows.position()).scan("site/rural/")
+    sizes = {json.loads(value)["rows"] for _, value in registrations}
     for folder in ("c1/data", "c1/record/decisions"):
         shutil.rmtree(folder)
     step("coordinator", "restore", "backup", "--home", "c1")
@@ -656,7 +661,7 @@ def test_a_hospital_that_neither_backup_nor_home_knows_is_listed_at_its_own_size
     eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
     warnings = ask(machines, "c1", "/v1/health")[1]["warnings"]
     step("network", "confirm", "--authority", "authority", "--home", "operator")
-    assert eventually(lambda: listed("stuck").get("rural")) == rows
+    assert eventually(lambda: listed("stuck").get("rural")) in sizes
     assert "network confirm" in warnings[0] and not ask(machines, "c1", "/v1/health")[1]["warnings"]
 
 
