@@ -5,6 +5,7 @@
 **The cause.** A [lost registration](restore-hides-newer-hospital.md) was stood in for by one of 10^9 rows.
 
 **The fix.** The site repeats the rounded size that it last registered. That has already left the hospital, so repeating it needs no consent that the doubt withholds.
+A first draft kept the size from before the gate had rounded it, which the test caught. It now keeps the one that the network acknowledged.
 
 **What remains.** A standby that never registered knows no size. If only it calls, the hospital still counts as 10^9 rows, until one that knows does.
 

@@ -648,7 +648,7 @@ def test_a_hospital_that_neither_backup_nor_home_knows_is_listed_at_its_own_size
 
     eventually(Path("rural/record/registered.json").exists)
     machines.kill("c1")
-    with inspected_store(Path("c1/data/ledger")) as store:  # a new site may register more than once
+    with inspected_store(Path("c1/data/ledger")) as store:
         registrations = StoreView(store.rows, store.rows.position()).scan("site/rural/")
     sizes = {json.loads(value)["rows"] for _, value in registrations}
     for folder in ("c1/data", "c1/record/decisions"):

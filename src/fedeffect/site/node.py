@@ -278,7 +278,7 @@ class SiteNode:
         if registered.withdrawn:
             return
         self._told, self._entry = offer, registered.entry
-        await self._membership.note_registration(Size(rows=offer[0].rows, most_rows=offer[0].most_rows))
+        await self._membership.note_registration(Size(rows=self._entry.rows, most_rows=self._entry.most_rows))
         self._events.log("registered")
         self._scheduler.look_again()
         # Nothing may be sent before it is logged, so this is logged now, for when the log has no room.

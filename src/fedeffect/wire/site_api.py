@@ -65,6 +65,7 @@ class Entry(Wire, frozen=True):
     number: int = 0
     digest: str = ""
     rows: int = 0
+    most_rows: int | None = None
 
 
 class Registered(Wire, frozen=True):

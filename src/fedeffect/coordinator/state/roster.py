@@ -216,7 +216,12 @@ class Roster:
             self._numbers[site] = int(number)
             self.sites[site], self._entries[site] = (
                 member,
-                Entry(number=int(number), digest=sha256(value)[:16], rows=member.rows),
+                Entry(
+                    number=int(number),
+                    digest=sha256(value)[:16],
+                    rows=member.rows,
+                    most_rows=member.most_rows,
+                ),
             )
             self._standing[site] = standing_of(member)
             self._bounds[site] = LRUCache(_BOUNDS_KEPT)
