@@ -32,8 +32,8 @@ records would change their day. The new setting `times` is the hospital's answer
   few rows.
 
 **Sound columns.** I read 792: eleven zones, twelve daily patterns, two sizes and three ways of saving. All but 22 were right with no doubt, and
-those 22 are of 09:00 in Tokyo or 08:00 in Shanghai. Fourteen are in doubt. Eight, wholly at that hour and saved in UTC or PostgreSQL, are read as
-their dates and lose the hour, since they have the very cells of a column of dates.
+those 22 are of 09:00 in Tokyo or 08:00 in Shanghai. Those have the very cells of dates in UTC, and are in doubt. So a flat table that does keep
+such dates, at a hospital with no summer time, is asked if the hour would change the study.
 
 **Costs.**
 

@@ -147,3 +147,16 @@ def test_one_hour_that_is_a_neighbouring_zone_s_midnight_is_asked_about(tmp_path
     dosed = local(DAYS + pd.Timedelta(hours=21), "America/Los_Angeles").tz_convert("UTC")
     with pytest.raises(NotEstimable, match="`time_zone`"):
         vetted(saved(tmp_path, {"came": DAYS.date, "dosed": dosed}), cohort="dosed - came >= 1")
+
+
+def test_a_morning_round_at_midnight_in_utc_is_asked_about_beside_true_times(tmp_path):
+    dosed = local(DAYS, "UTC")
+    columns = {
+        "came": dosed - pd.to_timedelta(ROWS, "min"),
+        "dosed": dosed,
+        "ended": dosed + pd.Timedelta(days=9),
+    }
+    table = saved(tmp_path, columns, time_zone="Asia/Shanghai")
+    with pytest.raises(NotEstimable, match="'dosed' has many midnights"):
+        vetted(table, cohort="dosed - came < 1")
+    vetted(table, cohort="ended - dosed >= 9")

@@ -65,7 +65,10 @@ def _check_clocks(inquiry: Inquiry) -> None:
 def _check_other_clock(inquiry: Inquiry, column: str) -> None:
     origin = origin_of(inquiry.stored, column)
     if origin.clock and origin.shift and not inquiry.entry(column).checked:
-        other = _ReadAs(inquiry.table, [column], partial(_moved, origin.shift, origin.minute))
+        alike = [each for _, each in uses(inquiry.question) if origin_of(inquiry.stored, each) == origin]
+        of_days = [each for each in alike if np.mean(np.asarray(inquiry.leading(each)) % 1 > 0) < _STRAY]
+        moving = of_days if column in of_days else [column]  # columns of midnights alone were saved alike
+        other = _ReadAs(inquiry.table, moving, partial(_moved, origin.shift, origin.minute))
         if _would_differ(inquiry, column, other, "zone"):
             raise asking(column, *question_of_clock(origin.clock, column), "checked", True)
 

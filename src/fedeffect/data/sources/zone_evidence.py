@@ -145,10 +145,11 @@ class _Column:
         redated = self._share(midnights & (shifts < 0))
         stands_out, wanders = self._stands_out(midnights, rest), self._wanders(self._local, midnights)
         is_saved_in_utc = reading.is_from_server or self._most(self._says_utc, moved)
-        # Among true times, only summer time tells them from a usual hour, such as 09:00 in Tokyo.
-        are_alone = self._count(midnights) >= _STANDS_OUT * self._count(rest)
-        if stands_out and (wanders or (is_saved_in_utc and are_alone)):
+        # Only summer time tells them from a usual hour, such as 09:00 in Tokyo.
+        if stands_out and wanders:
             return Finding(as_dates)
+        if is_saved_in_utc and self._count(midnights) >= _STANDS_OUT * self._count(rest):
+            redated = 0.0  # a column that is meant to hold days then does
         if is_saved_in_utc or wanders:
             return Finding(as_dates, Doubt("midnights", redated, shift, 0))
         return Finding(reading, Doubt("midnights", redated, -shift, shift % 1440) if stands_out else None)
