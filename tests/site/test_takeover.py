@@ -3,6 +3,7 @@
 import pytest
 
 from fedeffect.site import operator
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import place_of
 from tests.site.harness import Hospital, until
@@ -62,3 +63,19 @@ async def test_a_machine_resumes_once_its_mistyped_policy_is_rolled_back_with_it
             file.write_bytes(content)
         site.start()
         assert (await site.script.ask("t", PROFILE)).route == "summary"
+
+
+async def test_a_standby_that_has_never_answered_keeps_the_logs_bar_under_a_new_secret(tmp_path):
+    async with Hospital(tmp_path) as site:
+        store, loose = BookStore(site.home), site.home.policy_file.read_bytes()
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["ward"]')
+        site.script.decisions = dict(store.enter_policy().log.entries)
+        site.home.decisions_file.unlink()
+        site.home.policy_file.write_bytes(loose)
+        vars(site.script).update(node="other", turn=1, is_taken=True)
+        site.start()
+        await until(lambda: site.script.sent("poll"))
+        site.kill()
+        site.home.secret_file.unlink()
+        store.enter_policy()
+        assert not store.policy().columns.roles("ward")

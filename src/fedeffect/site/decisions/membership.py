@@ -96,6 +96,8 @@ class Membership:
     def _compare_policies(self) -> None:
         if self.standing == "answering":
             self.store.adopt_policies()
+        else:
+            self.store.note_policies()
         own, in_force = self._home.policy(), self.store.coming_policy()
         if own != in_force and (own, in_force) != self._policies:
             self._events.log("policy_restored", file=str(self._home.policy_file), cause=NARROWED)

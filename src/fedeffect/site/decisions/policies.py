@@ -94,6 +94,10 @@ class Policies:
         origins = {_origin(entry) for entry, policy in self._standing(book) if policy.is_within(own)}
         return self._compare(book, own, origins) if self.has_entered(book, own) else book
 
+    def note(self, book: Book, own: Policy) -> Book:
+        """Keeps the policy in force, and adopts none."""
+        return self._compare(book, own, set()) if self.has_entered(book, own) else book
+
     def _is_edit(self, book: Book, file: PolicyFile) -> bool:
         """Whether it is shown to have been written while the last file lay here, and so not put back."""
         entries = [entry for entry in book.entries if entry.key == self.seal.key]

@@ -121,6 +121,9 @@ class BookStore:
         place = f"{socket.gethostname()}:{self._home.path.resolve()}".encode(errors="replace")
         return hmac.digest(self._home.pin_secret(), place, "sha256")[:8].hex()
 
+    def note_policies(self) -> None:
+        self._change(lambda book: self._policies.note(book, self._home.policy()))
+
     def adopt_policies(self) -> None:
         self._change(lambda book: self._policies.adopt(book, self._home.policy()))
 
