@@ -691,6 +691,27 @@ def test_a_renewal_that_a_restore_lost_is_not_listed_as_expired(stack, monkeypat
     assert standing() == "valid"
 
 
+@pytest.mark.xfail(strict=True, reason="latest_disks_in_turn_are_set_aside: an old majority overrules it")
+def test_disks_that_know_of_a_loss_do_not_set_the_latest_one_aside(stack, study):
+    machines = Machines(stack, names := ["c1", "c2", "c3"])
+    machines.await_coordinators(*names)
+    for name in names:
+        copy_home(machines, name)
+    path = publish(study)
+    mark = {"Fedeffect-Mark": KeptMark(Home(Path("ada"))).text}
+    for name in names:
+        machines.kill(name)
+    shutil.copytree("c1", "latest")
+    for name in names:
+        put_back(machines, name)
+    eventually(lambda: all("lost records" in str(ask(machines, name, path, headers=mark)) for name in names))
+    shutil.rmtree("c1.old")
+    Path("latest").rename("c1.old")
+    put_back(machines, "c1")
+    eventually(lambda: (said := ask(machines, "c1", path))[0] == 200 or "lost records" in str(said))
+    assert not any(Path("c1/data/ledger").glob("set-aside-*"))
+
+
 def test_coordinators_serve_though_only_some_name_etcd(stack, study):
     machines = Machines(stack, ["c1", "c2", "c3"])
     machines.kill("c1")

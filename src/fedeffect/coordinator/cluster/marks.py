@@ -35,7 +35,8 @@ log = logging.getLogger(__name__)
 CHECKED_MARKS = 4096  # by judgement; members that call together hold the same few
 LOST = (
     "the ledger has lost records that it had acknowledged, so most coordinators' disks must be old; "
-    "put the latest ones back, or accept the loss by restoring a backup"
+    "stop them all and put the latest ones back, or restore a backup. A later disk that was started beside "
+    "these is now a backup, named `set-aside-*` in its data folder"
 )
 
 
