@@ -106,10 +106,11 @@ def test_the_headline_keeps_its_covariates_and_spans_the_effect_given_the_subgro
         assert width(found.effect) < 1.2 * width(alone.effect)
 
 
-def test_chance_imbalance_in_a_strong_risk_factor_is_not_taken_for_confounding():
-    for rng in map(np.random.default_rng, range(10)):
-        age, (icu, treated) = rng.normal(size=3000), rng.random((2, 3000)) < 0.5
-        site = {"age": age, "icu": icu, "treated": treated, "stay": 6 * icu + rng.normal(size=3000)}
+def test_the_chance_in_a_seldom_treated_subgroup_is_not_taken_for_confounding():
+    for rng in map(np.random.default_rng, range(12)):
+        age, icu = rng.normal(size=30_000), rng.random(30_000) < 0.5
+        treated = rng.random(30_000) < np.where(icu, 0.02, 0.5)
+        site = {"age": age, "icu": icu, "treated": treated, "stay": rng.normal(size=30_000)}
         found = Hospitals({"only": site}).run(STUDY | {"subgroups": {"critical": "icu = 1"}}).estimate
         assert not any("subgroups too" in each for each in found.warnings)
 
