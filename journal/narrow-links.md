@@ -34,7 +34,7 @@ The study before the fault, which was each network's first, took 7 to 11 s. The 
 
 ## Limits
 
-It needs five sites at the coordinator, and three coordinators running. Sites try the link again after five minutes, so one study in that time can be slow. It has not been run with 1,000 sites.
+It needs five sites at the coordinator, and three coordinators. Sites try the link again after five minutes, so one study in that time can be slow. It has not been run with 1,000 sites.
 
 ## With many studies at once
 

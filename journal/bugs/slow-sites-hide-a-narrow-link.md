@@ -17,4 +17,7 @@ We infer that it no longer had the five sites that the test means it to have, an
 **A second cause.** Those nine runs misled us: a tester's three, on a quieter machine, all marked sites absent 8 to 12 s after the link narrowed. A stall excused its sites only while most of five or more were away.
 So the first to move ended the excuse of the rest, before the gauge had enough long gaps to take over. A stall now keeps its excuse for the time in which all would have moved.
 
-**Tests:** `test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move`, `test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow`, `test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_absent`.
+**A third.** Sixteen runs then passed. In the next, at a load of 85, no site was absent, but one polled the narrow link again after a minute. The logged readings of earlier runs show a likely cause:
+whenever one coordinator was silent for a moment, the narrow link became the median of the two that were left. Links are now compared by every coordinator's last report.
+
+**Tests:** `test_a_narrow_link_is_still_known_while_a_coordinator_is_silent`, `test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move`, `test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow`, `test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_absent`.

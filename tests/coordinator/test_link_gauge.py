@@ -1,8 +1,12 @@
 """A coordinator's link is blamed only for the delay that is its own."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from fedeffect.coordinator import waiting
+from fedeffect.coordinator.cluster.health import HealthMonitor, HealthReport
+from fedeffect.coordinator.cluster.link_gauge import LinkGauge
 from fedeffect.coordinator.cluster.presence import Presence, Workload
 from fedeffect.wire.site_api import Poll
 
@@ -39,3 +43,13 @@ def test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move(m
     assert doing(8) == "computing"
     presence.merge({str(site): (0, Workload()) for site in range(gone)}, 8.5)
     assert (doing(9), doing(30)) == ("computing", "offline")
+
+
+@pytest.mark.parametrize(("alive", "lagging"), [("ab", set()), ("ac", {"c"}), ("c", set())])
+async def test_a_narrow_link_is_still_known_while_a_coordinator_is_silent(alive, lagging):
+    ledger = SimpleNamespace(status=lambda: SimpleNamespace(name="a"))
+    monitor = HealthMonitor(ledger, lambda: 2e9, lambda: None, LinkGauge())
+    for name, link_s in zip("abc", (0.1, 0.2, 9.0), strict=True):
+        monitor.hear(name, HealthReport(None, False, 0.0, 2e9, link_s=link_s))
+    assert monitor.lagging("abc") == {"c"}
+    assert (monitor.lagging(alive), monitor.narrow) == (lagging, {"c"})

@@ -134,8 +134,8 @@ class HealthMonitor:
         sound = {name: report for name, report in reports.items() if not report.is_faulty}
         if not sound:
             return set()
-        self._compare_links({name: report.link_s for name, report in sound.items()})
-        writes_s = {name: report.write_s for name, report in sound.items() if name not in self.narrow}
+        self._compare_links({name: report.link_s for name, (_, report) in self._reports.items()})
+        writes_s = {name: sound[name].write_s for name in sound.keys() - self.narrow or sound}
         limit_s = max(SLOW_WRITE_S, SLOWER_DISK * min(writes_s.values()))
         return reports.keys() - {name for name in writes_s if writes_s[name] <= limit_s}
 
