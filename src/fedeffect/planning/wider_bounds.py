@@ -20,7 +20,7 @@ from fedeffect.study.outcomes import continuous_outcomes
 _NEIGHBOURS = 3
 """So many bins together must surely hold more patients than a small cell."""
 _NEAR = 2  # bins
-_SURE, _LIKELY = 4.0, 2.0  # standard deviations of the noise
+_SURE_ALONE, _SURE, _LIKELY = 4.5, 4.0, 2.0  # standard deviations of the noise
 
 
 def with_wider_bounds(
@@ -61,7 +61,7 @@ def _bins_to_hold(counts: Floats, variance: float) -> int:
     Intervals allow for a few who are cut near the bound, but not for far ones, so those need only be sure.
     """
     least = least_sure(_NEIGHBOURS * variance, _SURE)
-    sure = np.maximum(_SURE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
+    sure = np.maximum(_SURE_ALONE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
     for last in np.flatnonzero(counts > _LIKELY * math.sqrt(variance))[::-1].tolist():
         together = np.add.accumulate(counts[last::-1][:_NEIGHBOURS])
         far = together[: max(last + 1 - _NEAR, 0)]
