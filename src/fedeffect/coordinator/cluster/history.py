@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import NamedTuple
 
-from msgspec import json, msgpack
+from msgspec import json
 
 from fedeffect.coordinator.cluster.eras import MARKS
 from fedeffect.coordinator.services.network import CERTIFICATES
@@ -98,7 +98,7 @@ class History:
         """The record that this start needs before any mark is given, unless it has been read."""
         if (key := self._start_prefix + fork) in self._starts:
             return None
-        return key, msgpack.encode(_Start(len(self._starts), self._mark.lasting))
+        return key, json.encode(_Start(len(self._starts), self._mark.lasting))
 
     def mark(self) -> Mark | None:
         """None until the era has acknowledged something: disks from before an upgrade begin one unasked."""
@@ -128,7 +128,7 @@ class History:
             if key == self._notice:
                 self._has_notice = True
             elif key.startswith(self._start_prefix):
-                self._starts[key] = msgpack.decode(value, type=_Start)
+                self._starts[key] = json.decode(value, type=_Start)
             elif key.startswith(self._list_prefix):
                 self._mark = mark._replace(listed=max(key, mark.listed))
             elif key.startswith(records.DECISIONS):
