@@ -436,3 +436,16 @@ def test_no_file_that_may_hold_a_table_s_rows_is_passed_over(
     (folder / name.format(CONDITIONS)).write_text((above or "") + text, encoding)
     with pytest.raises(Unreadable, match="outpatient"):
         cdm.compiled(folder, tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="omop_part_in_subfolder_is_skipped: it looks like a backup",
+)
+def test_a_part_in_a_subfolder_of_another_name_is_asked_about(tmp_path, folder, database):
+    (folder / "outpatient").mkdir()
+    for half, place in enumerate((folder, folder / "outpatient")):
+        pq.write_table(database.table(CONDITIONS)[half::2], place / f"{CONDITIONS}.parquet")
+    with pytest.raises(Unreadable, match="outpatient"):
+        cdm.compiled(folder, tmp_path)

@@ -53,7 +53,8 @@ def question_of_clock(doubt: ClockDoubt, column: str) -> tuple[str, str]:
     if doubt == "UTC":
         return (
             "has times in UTC, which may not be the hospital's clock",
-            "Give the source the hospital's `time_zone`.",
+            "If they were converted to UTC, give the source the hospital's `time_zone`. If they are local "
+            f'times that were only labelled so, set `{column}` to "as written" under [times].',
         )
     setting = f"Under [times] in the source's settings, set `{column}` to"
     if doubt == "unstated":

@@ -160,3 +160,16 @@ def test_a_morning_round_at_midnight_in_utc_is_asked_about_beside_true_times(tmp
     with pytest.raises(NotEstimable, match="'dosed' has many midnights"):
         vetted(table, cohort="dosed - came < 1")
     vetted(table, cohort="ended - dosed >= 9")
+
+
+def test_one_timed_row_among_dates_silences_no_question(tmp_path):
+    came = local(DAYS + pd.to_timedelta(613 * (ROWS == 5), "min"), "UTC")
+    with pytest.raises(NotEstimable, match="`time_zone`"):
+        same_day(saved(tmp_path, {"came": came, "dosed": MORNINGS.tz_convert("UTC")}))
+
+
+def test_local_times_that_were_labelled_utc_are_offered_their_answer(tmp_path):
+    columns = {"came": DAYS.date, "dosed": local(MORNINGS.tz_localize(None), "UTC")}
+    with pytest.raises(NotEstimable, match="as written"):
+        same_day(saved(tmp_path, columns))
+    assert same_day(saved(tmp_path, columns, times={"dosed": "as written"})) == len(ROWS)

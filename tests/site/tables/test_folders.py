@@ -245,3 +245,9 @@ def test_an_empty_file_is_called_empty(tmp_path, text):
     (tmp_path / "t.csv").write_text(text)
     with pytest.raises(TableError, match="is empty"):
         snapshot_of(tmp_path / "t.csv")
+
+
+def test_a_year_of_monthly_rows_of_the_same_patients_is_read(tmp_path):
+    rows, rng = people().assign(patient_id=[f"p{at}" for at in range(4000)]), np.random.default_rng(1)
+    months = (rows.assign(month=month, fell=rng.random(4000) < 0.15) for month in range(12))
+    assert snapshot_of(export(tmp_path / "t", *months)).rows == 48_000

@@ -46,7 +46,7 @@ def _check_clocks(inquiry: Inquiry) -> None:
     in_utc = {column for column in dated if clocks[column] == "UTC"}
     for name in (name for role, name in reads(inquiry.question) if role not in ADJUSTED and name in derived):
         met = dated.intersection(behind(name, derived))
-        if not met & in_utc or met <= in_utc:
+        if not met & in_utc or (met <= in_utc and all(_timed(inquiry, each) > 0.5 for each in met)):
             continue
         column = min(met & in_utc)
         finding, remedy = question_of_clock("UTC", column)
@@ -66,11 +66,17 @@ def _check_other_clock(inquiry: Inquiry, column: str) -> None:
     origin = origin_of(inquiry.stored, column)
     if origin.clock and origin.shift and not inquiry.entry(column).checked:
         alike = [each for _, each in uses(inquiry.question) if origin_of(inquiry.stored, each) == origin]
-        of_days = [each for each in alike if np.mean(np.asarray(inquiry.leading(each)) % 1 > 0) < _STRAY]
+        of_days = [each for each in alike if _timed(inquiry, each) < _STRAY]
         moving = of_days if column in of_days else [column]  # columns of midnights alone were saved alike
         other = _ReadAs(inquiry.table, moving, partial(_moved, origin.shift, origin.minute))
         if _would_differ(inquiry, column, other, "zone"):
             raise asking(column, *question_of_clock(origin.clock, column), "checked", True)
+
+
+def _timed(inquiry: Inquiry, column: str) -> float:
+    """The share of its dates that have a time of day."""
+    dates = np.asarray(inquiry.leading(column))
+    return float(np.sum(dates % 1 > 0) / max(np.sum(~np.isnan(dates)), 1))
 
 
 def _moved(minutes: int, only_at: int | None, dates: Floats) -> Floats:

@@ -38,6 +38,13 @@ def is_repeated(earlier: _Run, later: _Run, is_identifier: Callable[[str], bool]
         return False
 
 
+def has_identifier(run: _Run, is_identifier: Callable[[str], bool]) -> bool:
+    try:
+        return any(map(is_identifier, _names(run)))
+    except (ValueError, EOFError):  # which its reader will explain
+        return False
+
+
 def _share_rows(counts: NDArray[np.float64]) -> bool:
     fewer, more = sorted(counts, key=np.sum)
     once, twice = np.count_nonzero(fewer == 1), np.count_nonzero(fewer == 2)

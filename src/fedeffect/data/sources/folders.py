@@ -74,7 +74,7 @@ def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQU
 
 def check_runs(files: Sequence[Path], is_identifier: Callable[[str], bool]) -> None:
     """pandas and Spark name each run's files afresh, so a second export lands beside the first."""
-    from fedeffect.data.sources.exports import is_repeated
+    from fedeffect.data.sources.exports import has_identifier, is_repeated
 
     runs: dict[Path, dict[str, list[Path]]] = {}
     for file in sorted(files, key=os.path.getmtime):
@@ -82,9 +82,11 @@ def check_runs(files: Sequence[Path], is_identifier: Callable[[str], bool]) -> N
             runs.setdefault(file.parent, {}).setdefault(run[0], []).append(file)
     for beside in islice(([*each.values()] for each in runs.values() if len(each) > 1), _MOST_COMPARED):
         # DuckDB names each file afresh, so one export may be any number of these runs.
-        cuts = sorted({1, len(beside) // 2, len(beside) - 1})
+        # With an identifier they may be periods, which together repeat any event, and nobody counts twice.
+        is_pooled = not has_identifier(beside[-1], is_identifier)
+        cuts = sorted({1, len(beside) // 2, len(beside) - 1}) if is_pooled and len(beside) > 2 else []
         pairs = [([*chain(*beside[:cut])], [*chain(*beside[cut:])]) for cut in cuts]
-        pairs += [(each, beside[-1]) for each in (beside[0], beside[-2]) if len(beside) > 2]
+        pairs += [(each, beside[-1]) for each in (beside[0], *beside[1:-1][-1:])]
         if any(is_repeated(*pair, is_identifier) for pair in pairs):
             raise Unreadable(
                 f"Files in {beside[0][0].parent} repeat most of the rows of older ones, as when a table is "
