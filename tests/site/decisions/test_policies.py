@@ -134,6 +134,17 @@ def test_a_machine_lifts_its_own_bar_though_it_was_off_while_the_other_lifted_pa
     assert standby.answers_after(main) == main.answers_after(standby) == set()
 
 
+def test_an_edit_lifts_no_bar_that_another_machine_added_while_both_barred_everything(machines):
+    main, standby = machines
+    main.saves(barring("*"))
+    standby.saves(barring("*", "hiv"))
+    main.answers_after(standby)
+    main.saves(barring())
+    assert "hiv" in main.answers_after()
+    standby.saves(barring("hiv"))
+    assert main.answers_after(standby) == {"hiv"}
+
+
 def test_closing_every_column_for_a_while_lifts_no_bar_that_the_file_lacked(machines):
     main, standby = machines
     standby.saves(barring())

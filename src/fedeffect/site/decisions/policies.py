@@ -13,6 +13,7 @@ from fedeffect.site.access.lifting import lifted
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer, shared
+from fedeffect.study.model import IDENTIFIER
 from fedeffect.wire.decisions import Decision, names
 
 NARROWED = (
@@ -91,7 +92,7 @@ class Policies:
 
         A file that allows less than such a policy may hide its restrictions, and so does not adopt it.
         """
-        origins = {_origin(entry) for entry, policy in self._standing(book) if policy.is_within(own)}
+        origins = {_origin(entry) for entry, policy in self._standing(book) if not _hides(own, policy)}
         return self._compare(book, own, origins) if self.has_entered(book, own) else book
 
     def note(self, book: Book, own: Policy) -> Book:
@@ -183,6 +184,11 @@ def _require_no_mistake(book: Book) -> None:
 
 def _own_mistakes(book: Book) -> tuple[str, ...]:
     return tuple(name for name in _mistakes(book) if name in book.applied)
+
+
+def _hides(own: Policy, other: Policy) -> bool:
+    unnamed = {*other.columns.never} - {*own.columns.never, IDENTIFIER}
+    return not (other.is_within(own) and all(map(own.columns.roles, unnamed)))
 
 
 def _are_alike(one: Policy, other: Policy) -> bool:
