@@ -28,6 +28,8 @@ The mark still names the last lasting record. That catches a machine that went b
 
 These were weighed by reasoning, and none was built.
 
+A start's record was first in MessagePack. Five fault tests then failed, as their rig reads each record as text. It is now JSON, like most others.
+
 ## What it costs
 
 One record for each start from disks, and one pass over the records before a coordinator's first answer.
