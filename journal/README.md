@@ -188,19 +188,27 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | Entry | Subject |
 |---|---|
 | [faults-of-0.5.0](faults-of-0.5.0.md) | The state of every known fault, and what the fixes cost |
+| [budget-and-the-crowd](budget-and-the-crowd.md) | Counting the other hospitals in a sealed total |
 | [budget-over-many-cohorts](budget-over-many-cohorts.md) | Why the budget held ordinary OMOP work |
 | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) | Five open faults, beside an analysis of the pooled rows |
 | [correcting-and-carrying](correcting-and-carrying.md) | Correcting for a lacking covariate, and carrying an effect to a site's own baseline |
 | [farewells](farewells.md) | A farewell at an orderly stop |
+| [file-times-left](file-times-left.md) | The file times that are still read for decisions and membership |
 | [fits-in-pages](fits-in-pages.md) | Fits read every row, a page at a time |
 | [frequent-patients](frequent-patients.md) | Patients with many rows |
 | [hazards-follow-events](hazards-follow-events.md) | Hazard ratios and curves that follow the events |
 | [lacking-among-differing-sites](lacking-among-differing-sites.md) | A lacking covariate, among sites that truly differ |
+| [lasting-noise](lasting-noise.md) | Noise that lasts from one extract to the next |
 | [leaderless-by-default](leaderless-by-default.md) | Paxos is the default arbiter |
 | [left-out-patients](left-out-patients.md) | The patients whom a secondary outcome's weights leave out |
 | [likely-swaps](likely-swaps.md) | Allowing for a swap that is likely but not sure |
+| [limits-by-rehearsal](limits-by-rehearsal.md) | Limits by rehearsal |
 | [limits-of-pooled-rows](limits-of-pooled-rows.md) | Faulty hospitals that pooled rows cannot find either |
 | [look-alike-tables](look-alike-tables.md) | Faulty tables that look like sound ones |
+| [marks-of-whole-histories](marks-of-whole-histories.md) | A mark stands for the whole history |
+| [noise-faults-left-open](noise-faults-left-open.md) | Faults of the scoring noise that stay open |
+| [noise-floor](noise-floor.md) | A site's floor under the fitting rounds' noise |
+| [noise-on-what-is-told-twice](noise-on-what-is-told-twice.md) | Noise on what is told twice |
 | [one-definition-of-a-change](one-definition-of-a-change.md) | One definition of "this study, with that changed" |
 | [one-model-of-a-site](one-model-of-a-site.md) | One model of each site |
 | [one-reader](one-reader.md) | One reader for flat and OMOP tables |
@@ -208,8 +216,14 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [open-privacy-holes](open-privacy-holes.md) | Privacy holes that stay open |
 | [outcomes-measured-again](outcomes-measured-again.md) | Outcomes' known bugs, measured again |
 | [plans-that-suit](plans-that-suit.md) | A plan must suit the patients that it scores |
+| [policy-in-force](policy-in-force.md) | The policy in force is computed, and the file is the hospital's alone |
+| [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) | Profiles, proxies and small groups: what stays open |
+| [reboots-with-a-site-down](reboots-with-a-site-down.md) | Most sites vouch for a reboot, if they ran throughout |
 | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) | What is still wrong with secondary outcomes |
 | [seeing-and-counting](seeing-and-counting.md) | What an OMOP site can see, and what it loses |
 | [short-batches](short-batches.md) | Batches that are under the floor |
+| [subgroup-models](subgroup-models.md) | Subgroups get models that know them |
+| [tables-that-look-alike](tables-that-look-alike.md) | Faulty tables that look like sound ones |
 | [waits-left-open](waits-left-open.md) | Waits and refusals that were left open |
+| [what-a-stored-time-means](what-a-stored-time-means.md) | What a stored time means |
 | [witnessed-restores](witnessed-restores.md) | Restores are judged by witnesses |

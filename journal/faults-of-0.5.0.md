@@ -8,11 +8,14 @@ Three testers tried 0.5.0 itself, and made 31 finds. One kept a record of 20,357
 Seven more each read a group of fixes, and tried it on real nodes. Most of their finds were new faults of the fixes. Fits in pages were tried only for their memory.
 
 Three new testers then tried the whole of `86437834`, and made 34 finds. One recorded 21,778 calls under 181 faults, with 18 restores, and no acknowledged decision or estimate was lost.
-Six more tried the fixes that followed, and made 26 finds. No tester has tried the last two fixes: a subgroup's own lines, and the wait for a quiet PostgreSQL server. The second fixes for policy files, and those for narrow links, were only read.
+Six more tried the fixes that followed, and made 26 finds.
 
-`benchmarks.accuracy.every_figure` passed on 2,000 draws shortly before the last fixes, with a least coverage of 94.8%. It skips the 34 studies that lost a sound site.
+Three more tried the whole of `9bf940c8`, and made 24 finds. One recorded 27,000 calls of 620 studies, with narrow links, 16 restores and upgrades, and found no promise broken in them. It eased its checker for versions that were planned again.
+Six then tried the next fixes, and made 19 finds. Nobody has tried the last repairs of those finds. Nor has anyone tried the subgroups' models with OMOP tables, proxies or survival, the lasting noise of a registration, or the bound for follow-up that ends a day short.
 
-Not run on the final code: the accuracy benchmark, the promises' check with `--cold`, an hour of faults, and 1,000 sites. The figures in `docs/accuracy.md` and `docs/performance.md` are mostly those of 0.5.0.
+`benchmarks.accuracy.every_figure` passed on 2,000 draws shortly before `9bf940c8`, with a least coverage of 94.8%. It skips the 34 studies that lost a sound site.
+
+Not run on the final code: the accuracy benchmark, the promises' check with `--cold`, an hour of faults, and a long run of 1,000 sites. At `9bf940c8`, one study of 1,000 light sites published in 68 s under the rule of 80%. During the second the coordinators stopped answering in time, at low priority on a machine with a load of 125. The figures in `docs/accuracy.md` and `docs/performance.md` are mostly those of 0.5.0.
 
 ## Tests that are less strict
 
@@ -28,6 +31,11 @@ The testers read the changes to existing tests, and named these.
 | A skewed confounder at many small sites | Four draws of the noise are pooled, against the same limit |
 | A replaced site's estimate | Its limits must hold on three tables of four, and not on the first. A tester judged that about as strict |
 | W2's expected failure | It is no longer strict, since it now passes on 16 of 24 draws of the noise |
+| W62's expected failure | It is no longer strict, since it passes on 10 of 20 draws. A strict one was added |
+| An old disk that reported a loss | It catches up on a decision, since a rewritten export no longer clears a loss |
+| A contrast with a seldom treated rest | It failed, and now has 36 draws for 12, of which an eighth may miss, and a limit on the bias. A tester accepted that |
+| Evenings saved in UTC, a former expected failure | It has another cohort, and requires the question |
+| Many extracts, a former expected failure | It passes with a weaker assertion. The old one stays as K12's expected failure |
 | Restoring backups of 0.1.0 and 0.2.0 | They now pass `adopt` (L4) |
 
 Two new tests were also changed after they failed, and no tester read that. A replaced site's figures must now cover in three draws of four, where it was one of one. W46's expected failure has three draws, and is no longer strict.
@@ -45,13 +53,15 @@ Together they take 17% more time and 10% more computing, though the runs varied 
 
 Over 580 random sound studies, the median widths were 1.00 to 1.02 times those of 0.5.0. That was before the fits in pages. These sound figures are well over 5% wider:
 
-- Those with [a long tail of stays](bugs/skewed-row-counts-drown-in-noise.md), by two to eight times, and [some subgroups](bugs/frequent-patients-drown-subgroups.md) by more.
+- With [a long tail of stays](limits-by-rehearsal.md), some secondary, subgroup and site figures, by 1.1 to 1.5 times. It is three times if patients differ lastingly in ways that no covariate explains.
+- [A subgroup](subgroup-models.md) whose column predicts only the treatment, by 10%, and one beside a seldom treated subgroup, by 1.5 times.
+- In a few draws each: lognormal costs by 12%, and the effect on the treated by 29% where one hospital treats nearly all and another nearly none. Neither was traced.
 - Survival differences that are [much extrapolated](one-score-for-timed-outcomes.md), by 1.2 to 2 times.
 - The whole network's range with [an absent site and a strong modifier](bugs/absent-site-with-unlike-patients.md), by two times.
 - A site's own interval for [a very long tail](bugs/own-interval-ignores-the-bounds.md), by 35%.
 - A version that [takes in a tiny late site](short-batches.md).
 
-One guard is weaker: [a washout that is aimed at one patient](budget-over-many-cohorts.md) is held after 13 to 15 studies of several outcomes, where 0.5.0 held it after 3.
+Two guards are weaker. [A washout that is aimed at one patient](bugs/decoys-were-overrated.md) is held after 8 to 15 studies of several outcomes, where 0.5.0 held it after 3. [Analysts who act together](bugs/crowd-credited-to-lone-total.md) are held after 26, where it was 8.
 
 ## Every fault
 
@@ -59,15 +69,18 @@ The ids come first, then the outside cases, and then the testers' finds.
 
 | Fault | State | Entry |
 |---|---|---|
-| L1 | Partly fixed | [cut-off-witness-vouches](bugs/cut-off-witness-vouches.md) |
+| L1 | Partly fixed. No party can tell the rest | [approval-beside-a-clone-is-dropped](bugs/approval-beside-a-clone-is-dropped.md) |
 | L2 | Fixed | [withdrawn-disk-follows-rejoining](bugs/withdrawn-disk-follows-rejoining.md) |
-| L3 | Partly fixed | [old-disks-serve-unconfirmed](bugs/old-disks-serve-unconfirmed.md) |
+| L3 | Partly fixed. No party can tell the rest | [reboots-with-a-site-down](reboots-with-a-site-down.md) |
 | L4 | Fixed | [new-machine-takes-nameless-backup](bugs/new-machine-takes-nameless-backup.md) |
 | L5 | Fixed | [rejection-stays-on-one-machine](bugs/rejection-stays-on-one-machine.md) |
 | L6 | Fixed | [doubted-summaries-are-published](bugs/doubted-summaries-are-published.md) |
-| L7 | Partly fixed | [old-disks-serve-unconfirmed](bugs/old-disks-serve-unconfirmed.md) |
+| L7 | Partly fixed. No party can tell the rest | [reboot-waits-for-an-operator](bugs/reboot-waits-for-an-operator.md) |
 | L8 | Fixed | [form-typo-deletes-set](bugs/form-typo-deletes-set.md) |
 | L9 | Fixed | [form-back-loses-text](bugs/form-back-loses-text.md) |
+| L10 | Open. No fix was built |  |
+| L11 | Open |  |
+| L12 | Partly fixed, and has no expected failure |  |
 | W1 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
 | W2 | Partly fixed | [likely-swap-not-allowed-for](bugs/likely-swap-not-allowed-for.md) |
 | W3 | Open. An analysis of the pooled rows fails too | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
@@ -82,11 +95,11 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W12 | Tried and failed | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W13 | Did not reproduce, and has no expected failure |  |
 | W14 | Open. An analysis of the pooled rows fails too | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
-| W15 | Not reached |  |
-| W16 | Not reached |  |
+| W15 | Open, and measured | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
+| W16 | Tried and failed | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
 | W17 | Partly fixed | [curved-bridges-have-no-allowance](bugs/curved-bridges-have-no-allowance.md) |
-| W18 | Not reached |  |
-| W19 | Partly fixed, and has no expected failure | [secondary-risk-where-most-are-lost](bugs/secondary-risk-where-most-are-lost.md) |
+| W18 | Open. An analysis of the pooled rows fails too | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
+| W19 | Partly fixed | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
 | W20 | Partly fixed | [own-interval-ignores-the-bounds](bugs/own-interval-ignores-the-bounds.md) |
 | W21 | Open. An analysis of the pooled rows fails too | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
 | W22 | Partly fixed | [sites-own-bends-unseen](bugs/sites-own-bends-unseen.md) |
@@ -98,29 +111,29 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W28 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
 | W29 | Open. A sound table can have the same values | [look-alike-tables](look-alike-tables.md) |
 | W30 | Partly fixed | [file-cut-at-a-row-passes](bugs/file-cut-at-a-row-passes.md) |
-| W31 | Open, and measured | [wider-bounds-blurred-the-rows](bugs/wider-bounds-blurred-the-rows.md) |
+| W31 | Partly fixed | [far-values-of-a-few-are-cut](bugs/far-values-of-a-few-are-cut.md) |
 | W32 | Fixed | [on-treatment-risk-where-nearly-all-stop](bugs/on-treatment-risk-where-nearly-all-stop.md) |
 | W33 | Fixed | [omop-feed-thins-to-a-trickle](bugs/omop-feed-thins-to-a-trickle.md) |
-| W34 | Partly fixed | [half-reloaded-schema-passes](bugs/half-reloaded-schema-passes.md) |
+| W34 | Partly fixed | [tables-that-look-alike](tables-that-look-alike.md) |
 | W35 | Fixed | [every-omop-site-bars-something](bugs/every-omop-site-bars-something.md) |
 | W36 | Open. An analysis of the pooled rows fails too | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
 | W37 | Tried and failed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
 | W38 | Partly fixed | [large-faulty-sites-pass-for-a-family](bugs/large-faulty-sites-pass-for-a-family.md) |
 | W39 | Did not reproduce |  |
-| W40 | Open, and measured | [outcomes-measured-again](outcomes-measured-again.md) |
+| W40 | Open, and measured | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
 | W41 | Did not reproduce. Its OMOP sites were not run again | [limit-fell-on-late-events](bugs/limit-fell-on-late-events.md) |
 | W42 | Did not reproduce | [outcomes-measured-again](outcomes-measured-again.md) |
 | W43 | Fixed | [short-sites-shared-one-multiple](bugs/short-sites-shared-one-multiple.md) |
 | W44 | Fixed | [subgroup-by-a-secondary-outcome](bugs/subgroup-by-a-secondary-outcome.md) |
 | W45 | Fixed | [deaths-after-the-main-outcome](bugs/deaths-after-the-main-outcome.md) |
-| W46 | Not reached |  |
-| W47 | Not reached |  |
+| W46 | Partly fixed | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
+| W47 | Partly fixed | [partly-known-traits-distort-profiles](bugs/partly-known-traits-distort-profiles.md) |
 | W48 | Did not reproduce |  |
 | W49 | Open, and measured | [look-alike-tables](look-alike-tables.md) |
 | W50 | Partly fixed | [common-exclusion-of-zeros](bugs/common-exclusion-of-zeros.md) |
 | W51 | Partly fixed | [look-alike-tables](look-alike-tables.md) |
 | W52 | Partly fixed | [few-blanks-in-one-arm](bugs/few-blanks-in-one-arm.md) |
-| W53 | Tried and failed |  |
+| W53 | Partly fixed | [proxies-compare-unlike-patients](bugs/proxies-compare-unlike-patients.md) |
 | W54 | Not reached |  |
 | W55 | Tried and failed | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W56 | Did not reproduce |  |
@@ -129,43 +142,47 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W59 | Fixed | [form-class-misnamed](bugs/form-class-misnamed.md) |
 | W60 | Fixed | [form-ignores-search](bugs/form-ignores-search.md) |
 | W61 | Fixed | [count-hides-absent-hospital](bugs/count-hides-absent-hospital.md) |
-| W62 | Not reached |  |
-| W63 | Partly fixed | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
+| W62 | Partly fixed | [a-handful-of-frequent-patients](bugs/a-handful-of-frequent-patients.md) |
+| W63 | Partly fixed | [competing-deaths-of-nobody-pass](bugs/competing-deaths-of-nobody-pass.md) |
 | W64 | Fixed | [predict-subtracts-clock-times](bugs/predict-subtracts-clock-times.md) |
-| W65 | Partly fixed | [omop-renumbered-backup-read-as-part](bugs/omop-renumbered-backup-read-as-part.md) |
-| W66 | Not reached |  |
-| W67 | Not reached | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
-| W68 | Not reached |  |
-| W69 | Not reached |  |
+| W65 | Partly fixed | [tables-that-look-alike](tables-that-look-alike.md) |
+| W66 | Partly fixed | [utc-times-beside-dates](bugs/utc-times-beside-dates.md) |
+| W67 | Fixed | [subgroup-unknown-to-the-models](bugs/subgroup-unknown-to-the-models.md) |
+| W68 | Open. No fix was built | [tables-that-look-alike](tables-that-look-alike.md) |
+| W69 | Partly fixed | [tables-that-look-alike](tables-that-look-alike.md) |
 | W70 | Not reached |  |
+| W71 | Open, and measured |  |
+| W72 | Partly fixed |  |
+| W73 | Open |  |
 | K1 | Partly fixed | [fitting-rounds-are-free](bugs/fitting-rounds-are-free.md) |
-| K2 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K2 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
 | K3 | Partly fixed | [open-privacy-holes](open-privacy-holes.md) |
 | K4 | Fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
-| K5 | Partly fixed, and has no expected failure | [overlapping-sets-count-a-concept](bugs/overlapping-sets-count-a-concept.md) |
-| K6 | Partly fixed, and has no expected failure | [during-set-is-not-linked](bugs/during-set-is-not-linked.md) |
+| K5 | Partly fixed | [open-privacy-holes](open-privacy-holes.md) |
+| K6 | Partly fixed | [during-set-is-not-linked](bugs/during-set-is-not-linked.md) |
 | K7 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
 | K8 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
-| K9 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K10 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K11 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K12 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K13 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K14 | Not reached, and has no expected failure | [open-privacy-holes](open-privacy-holes.md) |
-| K15 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K16 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K17 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K9 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
+| K10 | Open. No fix was built | [noise-faults-left-open](noise-faults-left-open.md) |
+| K11 | Fixed | [sealed-study-told-more](bugs/sealed-study-told-more.md) |
+| K12 | Partly fixed | [many-extracts-average-the-noise](bugs/many-extracts-average-the-noise.md) |
+| K13 | Open. No fix was built, and has no expected failure | [open-privacy-holes](open-privacy-holes.md) |
+| K14 | Open. No fix was built | [open-privacy-holes](open-privacy-holes.md) |
+| K15 | Tried and failed | [a-request-sets-its-own-noise](bugs/a-request-sets-its-own-noise.md) |
+| K16 | Open. No fix was built | [open-privacy-holes](open-privacy-holes.md) |
+| K17 | Fixed | [envelope-keys-never-rotate](bugs/envelope-keys-never-rotate.md) |
 | K18 | Fixed | [holder-takes-askers-word](bugs/holder-takes-askers-word.md) |
 | K19 | Fixed | [old-sites-have-no-secret](bugs/old-sites-have-no-secret.md) |
-| K20 | Partly fixed | [large-cohorts-are-not-charged](bugs/large-cohorts-are-not-charged.md) |
-| K21 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K22 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K23 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
-| K24 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| K20 | Partly fixed | [open-privacy-holes](open-privacy-holes.md) |
+| K21 | Partly fixed | [noise-faults-left-open](noise-faults-left-open.md) |
+| K22 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
+| K23 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
+| K24 | Partly fixed | [answer-counted-after-takeover](bugs/answer-counted-after-takeover.md) |
 | K25 | Fixed | [lax-noise-is-rounded-away](bugs/lax-noise-is-rounded-away.md) |
-| K26 | Not reached, and has no expected failure | [open-privacy-holes](open-privacy-holes.md) |
-| K27 | Not reached |  |
-| K28 | Not reached |  |
+| K26 | Open. No fix was built | [open-privacy-holes](open-privacy-holes.md) |
+| K27 | Not reached | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
+| K28 | Fixed | [policy-typo-and-restart-hands-over](bugs/policy-typo-and-restart-hands-over.md) |
+| K29 | Open | [crowd-credited-to-lone-total](bugs/crowd-credited-to-lone-total.md) |
 | H1 | Fixed | [stuck-machine-covers-for-ever](bugs/stuck-machine-covers-for-ever.md) |
 | H2 | Not reached, and has no expected failure |  |
 | H3 | Not reached, and has no expected failure |  |
@@ -195,12 +212,12 @@ The ids come first, then the outside cases, and then the testers' finds.
 | R3 | Fixed | [counted-columns-taken-for-a-patient](bugs/counted-columns-taken-for-a-patient.md) |
 | R4 | Fixed | [rare-sibling-taken-for-a-slip](bugs/rare-sibling-taken-for-a-slip.md) |
 | R5 | Not reached | [waits-left-open](waits-left-open.md) |
-| R6 | Not reached |  |
+| R6 | Partly fixed | [omitted-site-counted-in-subgroup](bugs/omitted-site-counted-in-subgroup.md) |
 | R7 | Fixed for a standby | [standby-charges-the-most](bugs/standby-charges-the-most.md) |
-| R8 | Partly fixed | [washout-singles-out-a-patient](bugs/washout-singles-out-a-patient.md) |
+| R8 | Partly fixed | [other-hospitals-hid-nobody](bugs/other-hospitals-hid-nobody.md) |
 | R9 | Partly fixed | [idle-site-registers-half-reload](bugs/idle-site-registers-half-reload.md) |
 | R10 | Open. A sound table can have the same values | [flags-that-end-in-zeros](bugs/flags-that-end-in-zeros.md) |
-| R11 | Not reached | [waits-left-open](waits-left-open.md) |
+| R11 | Open. No fix was built | [file-times-left](file-times-left.md) |
 | R12 | Fixed | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
 | R13 | Did not reproduce |  |
 | R14 | Fixed | [cents-get-a-cheap-site-refused](bugs/cents-get-a-cheap-site-refused.md) |
@@ -212,13 +229,15 @@ The ids come first, then the outside cases, and then the testers' finds.
 | R20 | Partly fixed | [high-hazard-taken-for-other-units](bugs/high-hazard-taken-for-other-units.md) |
 | R21 | Fixed | [impossible-sums-fail-study](bugs/impossible-sums-fail-study.md) |
 | R22 | Fixed | [repeat-stays-make-age-a-code](bugs/repeat-stays-make-age-a-code.md) |
-| R23 | Not reached |  |
-| P1 | Partly fixed | [site-moves-to-narrow-link](bugs/site-moves-to-narrow-link.md) |
+| R23 | Open. No fix was built | [tables-that-look-alike](tables-that-look-alike.md) |
+| R24 | Open. No fix was built |  |
+| R25 | Open |  |
+| P1 | Fixed | [slow-sites-hide-a-narrow-link](bugs/slow-sites-hide-a-narrow-link.md) |
 | P2 | Not reached |  |
 | P3 | Not reached, and has no expected failure |  |
 | P4 | Not reached |  |
 | P5 | Not reached |  |
-| P6 | Not reached |  |
+| P6 | Not reached | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
 | P7 | Partly fixed | [costly-centre-taken-for-other-units](bugs/costly-centre-taken-for-other-units.md) |
 | P8 | Not reached |  |
 | P9 | Open, and measured | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
@@ -228,11 +247,11 @@ The ids come first, then the outside cases, and then the testers' finds.
 | P13 | Not reached |  |
 | P14 | Not reached |  |
 | P15 | Not reached |  |
-| P16 | Partly fixed | [twenty-followed-taken-for-none](bugs/twenty-followed-taken-for-none.md) |
+| P16 | Partly fixed | [a-day-short-of-the-horizon](bugs/a-day-short-of-the-horizon.md) |
 | P17 | Not reached, and has no expected failure |  |
 | P18 | Not reached |  |
-| P19 | Not reached |  |
-| P20 | Open, and measured | [outcomes-measured-again](outcomes-measured-again.md) |
+| P19 | Open. No fix was built | [noise-faults-left-open](noise-faults-left-open.md) |
+| P20 | Open, and measured | [noise-faults-left-open](noise-faults-left-open.md) |
 | P21 | Fixed | [large-site-interval-too-wide](bugs/large-site-interval-too-wide.md) |
 | P22 | Tried and failed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
 | P23 | Not reached |  |
@@ -245,27 +264,27 @@ The ids come first, then the outside cases, and then the testers' finds.
 | P30 | Did not reproduce | [fit-cohort-is-dropped](bugs/fit-cohort-is-dropped.md) |
 | P31 | Tried and failed |  |
 | P32 | Not reached, and has no expected failure |  |
-| P33 | Not reached | [sound-label-is-hidden](bugs/sound-label-is-hidden.md) |
+| P33 | Open. No fix was built | [sound-label-is-hidden](bugs/sound-label-is-hidden.md) |
 | P34 | Not reached |  |
 | P35 | Fixed | [series-page-hides-delay](bugs/series-page-hides-delay.md) |
 | P36 | Fixed | [empty-count-offers-submission](bugs/empty-count-offers-submission.md) |
 | P37 | Partly fixed | [form-advice-does-not-work](bugs/form-advice-does-not-work.md) |
 | P38 | Partly fixed | [console-omop-pages-say-little](bugs/console-omop-pages-say-little.md) |
-| P39 | Partly fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
+| P39 | Fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
 | P40 | Fixed | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
 | P41 | Fixed | [cluster-covariates-destroy-overlap](bugs/cluster-covariates-destroy-overlap.md) |
 | T1 | Restored, with no change to the product | [small-swapped-site-test](bugs/small-swapped-site-test.md) |
 | T2 | Restored | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
 | T3 | Partly fixed | [limits-of-pooled-rows](limits-of-pooled-rows.md) |
-| T4 | Restored, and not run |  |
+| T4 | Restored. One study of 1,000 sites published under it |  |
 | T5 | Restored for the default arbiter | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
 | T6 | Restored for the default arbiter | [bad-link-pauses-every-write](bugs/bad-link-pauses-every-write.md) |
 | T7 | Restored |  |
 | T8 | Restored | [high-risk-site-lacks-a-confounder](bugs/high-risk-site-lacks-a-confounder.md) |
-| T9 | Not restored. One cause is fixed |  |
+| T9 | Restored | [slow-sites-hide-a-narrow-link](bugs/slow-sites-hide-a-narrow-link.md) |
 | T10 | Has a form with a fixed load, outside the suite |  |
 | T11 | Restored | [withdrawn-disk-follows-rejoining](bugs/withdrawn-disk-follows-rejoining.md) |
-| T12 | Not reached | [open-privacy-holes](open-privacy-holes.md) |
+| T12 | Restored | [sealed-study-told-more](bugs/sealed-study-told-more.md) |
 | T13 | Restored | [other-units-swamp-the-bounds](bugs/other-units-swamp-the-bounds.md) |
 | T14 | Restored | [unseen-subgroup-confounds-own-slope](bugs/unseen-subgroup-confounds-own-slope.md) |
 | T15 | Restored | [own-interval-ignores-the-bounds](bugs/own-interval-ignores-the-bounds.md) |
@@ -409,7 +428,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `secondary_rows_in_wrong_arm` | Fixed | [secondary-rows-in-the-wrong-arm](bugs/secondary-rows-in-the-wrong-arm.md) |
 | `seldom_ordered_lab_widens_headline` | Fixed | [seldom-ordered-lab-widens-headline](bugs/seldom-ordered-lab-widens-headline.md) |
 | `series_drops_secondary_time` | Fixed | [series-drops-secondary-time](bugs/series-drops-secondary-time.md) |
-| `skewed_row_counts_drown_in_noise` | Partly fixed | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
+| `skewed_row_counts_drown_in_noise` | Fixed | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
 | `spare_descendant_holds_outcomes` | Fixed | [spare-descendant-holds-outcomes](bugs/spare-descendant-holds-outcomes.md) |
 | `strata_taken_for_patients` | Fixed | [strata-taken-for-patients](bugs/strata-taken-for-patients.md) |
 | `table_one_mean_of_rare_count` | Fixed | [table-one-mean-of-rare-count](bugs/table-one-mean-of-rare-count.md) |
@@ -432,13 +451,13 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `clustered_deaths_count_as_independent` | Fixed | [clustered-deaths-counted-as-independent](bugs/clustered-deaths-counted-as-independent.md) |
 | `competing_event_narrows_intervals` | Fixed | [competing-event-narrowed-intervals](bugs/competing-event-narrowed-intervals.md) |
 | `confirm_overrules_missing_revocation` | Fixed | [confirm-overrules-missing-revocation](bugs/confirm-overrules-missing-revocation.md) |
-| `contrast_with_rarely_treated_rest_misses` | Partly fixed | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
+| `contrast_with_rarely_treated_rest_misses` | Fixed | [subgroup-unknown-to-the-models](bugs/subgroup-unknown-to-the-models.md) |
 | `emptied_criterion_reads_one_patient` | Fixed | [emptied-criterion-reads-one-patient](bugs/emptied-criterion-reads-one-patient.md) |
 | `end_of_time_moves_all_midnights` | Fixed | [end-of-time-moves-all-midnights](bugs/end-of-time-moves-all-midnights.md) |
 | `exposure_end_filler_never_stops` | Fixed | [exposure-end-filler-never-stops](bugs/exposure-end-filler-never-stops.md) |
 | `flat_table_ignores_time_zone` | Fixed | [flat-table-ignores-time-zone](bugs/flat-table-ignores-time-zone.md) |
-| `frequent_patients_drown_subgroups` | Partly fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
-| `frequent_patients_widen_binary_headline` | Open | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
+| `frequent_patients_drown_subgroups` | Fixed | [frequent-patients-drown-subgroups](bugs/frequent-patients-drown-subgroups.md) |
+| `frequent_patients_widen_binary_headline` | Fixed | [skewed-row-counts-drown-in-noise](bugs/skewed-row-counts-drown-in-noise.md) |
 | `future_dated_policy_reverts_edit` | Fixed | [settings-put-back-undo-policy](bugs/settings-put-back-undo-policy.md) |
 | `high_risk_skews_hazard_ratio` | Fixed | [balancing-frees-extreme-risks](bugs/balancing-frees-extreme-risks.md) |
 | `idle_site_registers_half_reload` | Partly fixed | [idle-site-registers-half-reload](bugs/idle-site-registers-half-reload.md) |
@@ -454,8 +473,8 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `omop_part_named_new_is_skipped` | Fixed | [omop-part-named-new-is-skipped](bugs/omop-part-named-new-is-skipped.md) |
 | `omop_settings_miss_ids_and_vocabulary` | Fixed | [omop-settings-miss-ids-and-vocabulary](bugs/omop-settings-miss-ids-and-vocabulary.md) |
 | `policy_put_back_still_undoes` | Fixed | [settings-put-back-undo-policy](bugs/settings-put-back-undo-policy.md) |
-| `policy_typo_and_restart_hands_over` | Open | [standby-takes-over-for-the-wrong-causes](bugs/standby-takes-over-for-the-wrong-causes.md) |
-| `policy_typo_hands_over_to_standby` | Partly fixed | [standby-takes-over-for-the-wrong-causes](bugs/standby-takes-over-for-the-wrong-causes.md) |
+| `policy_typo_and_restart_hands_over` | Fixed | [policy-typo-and-restart-hands-over](bugs/policy-typo-and-restart-hands-over.md) |
+| `policy_typo_hands_over_to_standby` | Fixed | [standby-takes-over-for-the-wrong-causes](bugs/standby-takes-over-for-the-wrong-causes.md) |
 | `postgres_cet_has_no_summer_time` | Fixed | [postgres-cet-has-no-summer-time](bugs/postgres-cet-has-no-summer-time.md) |
 | `postgres_growth_taken_for_unfinished` | Fixed | [postgres-growth-taken-for-unfinished](bugs/postgres-growth-taken-for-unfinished.md) |
 | `postgres_half_loaded_person_passes` | Fixed | [postgres-half-loaded-person-passes](bugs/postgres-half-loaded-person-passes.md) |
@@ -473,7 +492,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `steep_risk_unbalances_secondary_outcomes` | Fixed | [balancing-frees-extreme-risks](bugs/balancing-frees-extreme-risks.md) |
 | `subgroup_column_is_not_adjusted` | Fixed | [subgroup-column-is-not-adjusted](bugs/subgroup-column-is-not-adjusted.md) |
 | `subgroup_tied_to_covariate_stays_confounded` | Fixed | [subgroup-tied-to-covariate-stays-confounded](bugs/subgroup-tied-to-covariate-stays-confounded.md) |
-| `subgroup_with_own_confounder_misses` | Partly fixed | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
+| `subgroup_with_own_confounder_misses` | Fixed | [subgroup-with-own-confounder-misses](bugs/subgroup-with-own-confounder-misses.md) |
 | `survival_variant_loses_follow_up` | Fixed | [landmark-variant-runs-without-landmark](bugs/landmark-variant-runs-without-landmark.md) |
 | `time_zone_hides_zero_dates` | Fixed | [time-zone-hides-zero-dates](bugs/time-zone-hides-zero-dates.md) |
 | `time_zone_moves_plain_dates` | Fixed | [time-zone-moves-plain-dates](bugs/time-zone-moves-plain-dates.md) |
@@ -483,3 +502,49 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `upgrade_keeps_miscompiled_cohort` | Fixed | [upgrade-keeps-miscompiled-cohort](bugs/upgrade-keeps-miscompiled-cohort.md) |
 | `variant_exclude_widens_sites` | Fixed | [variant-exclude-widens-sites](bugs/variant-exclude-widens-sites.md) |
 | `variant_label_renames_other_outcomes` | Fixed | [variant-label-renames-other-outcomes](bugs/variant-label-renames-other-outcomes.md) |
+| `announced_growth_fakes_a_watch` | Fixed | [announced-growth-fakes-a-watch](bugs/announced-growth-fakes-a-watch.md) |
+| `bar_hidden_in_both_files_is_lifted` | Partly fixed | [bar-hidden-in-both-files-is-lifted](bugs/bar-hidden-in-both-files-is-lifted.md) |
+| `bar_in_standbys_file_is_lifted` | Partly fixed | [bar-in-standbys-file-is-lifted](bugs/bar-in-standbys-file-is-lifted.md) |
+| `bedtime_dose_taken_for_far_midnight` | Open | [bedtime-dose-taken-for-far-midnight](bugs/bedtime-dose-taken-for-far-midnight.md) |
+| `binary_outcome_drops_landmark` | Fixed | [binary-outcome-drops-landmark](bugs/binary-outcome-drops-landmark.md) |
+| `clustered_subgroups_too_wide` | Fixed | [clustered-subgroups-too-wide](bugs/clustered-subgroups-too-wide.md) |
+| `console_variant_brings_hospital_back` | Fixed | [console-variant-brings-hospital-back](bugs/console-variant-brings-hospital-back.md) |
+| `crowd_credited_to_lone_total` | Open | [crowd-credited-to-lone-total](bugs/crowd-credited-to-lone-total.md) |
+| `empty_table_variant_repeats_main` | Fixed | [empty-table-variant-repeats-main](bugs/empty-table-variant-repeats-main.md) |
+| `idle_standby_new_secret_drops_bar` | Fixed | [idle-standby-new-secret-drops-bar](bugs/idle-standby-new-secret-drops-bar.md) |
+| `late_site_leaves_subgroup_barred` | Fixed | [late-site-leaves-subgroup-barred](bugs/late-site-leaves-subgroup-barred.md) |
+| `late_site_with_repeat_stays_is_cut` | Fixed | [late-site-with-repeat-stays-is-cut](bugs/late-site-with-repeat-stays-is-cut.md) |
+| `later_subgroup_spoils_the_others` | Partly fixed | [later-subgroup-spoils-the-others](bugs/later-subgroup-spoils-the-others.md) |
+| `latest_disks_in_turn_are_set_aside` | Open | [latest-disks-in-turn-are-set-aside](bugs/latest-disks-in-turn-are-set-aside.md) |
+| `least_ignores_zones` | Fixed | [least-ignores-zones](bugs/least-ignores-zones.md) |
+| `monthly_appends_taken_for_second_export` | Fixed | [monthly-appends-taken-for-second-export](bugs/monthly-appends-taken-for-second-export.md) |
+| `new_secret_drops_log_only_bar` | Fixed | [new-secret-drops-log-only-bar](bugs/new-secret-drops-log-only-bar.md) |
+| `old_disk_loses_dictionary` | Fixed | [old-disk-loses-dictionary](bugs/old-disk-loses-dictionary.md) |
+| `omop_part_in_subfolder_is_skipped` | Open | [omop-part-in-subfolder-is-skipped](bugs/omop-part-in-subfolder-is-skipped.md) |
+| `omop_postgres_utc_midnights` | Fixed | [omop-postgres-utc-midnights](bugs/omop-postgres-utc-midnights.md) |
+| `omop_utf16_part_is_skipped` | Fixed | [omop-utf16-part-is-skipped](bugs/omop-utf16-part-is-skipped.md) |
+| `one_site_with_repeat_stays_widens_others` | Fixed | [one-site-with-repeat-stays-widens-others](bugs/one-site-with-repeat-stays-widens-others.md) |
+| `one_timed_row_makes_dates_instants` | Fixed | [one-timed-row-makes-dates-instants](bugs/one-timed-row-makes-dates-instants.md) |
+| `one_timed_row_silences_zone_question` | Fixed | [one-timed-row-silences-zone-question](bugs/one-timed-row-silences-zone-question.md) |
+| `postgres_half_loaded_deaths_pass` | Fixed | [postgres-half-loaded-deaths-pass](bugs/postgres-half-loaded-deaths-pass.md) |
+| `postgres_half_reload_of_busy_table` | Fixed | [postgres-half-reload-of-busy-table](bugs/postgres-half-reload-of-busy-table.md) |
+| `postgres_morning_round_loses_its_hour` | Fixed | [postgres-morning-round-loses-its-hour](bugs/postgres-morning-round-loses-its-hour.md) |
+| `postgres_utc_midnights_move_a_day` | Fixed | [postgres-utc-midnights-move-a-day](bugs/postgres-utc-midnights-move-a-day.md) |
+| `postgres_zone_voids_missing_date` | Fixed | [postgres-zone-voids-missing-date](bugs/postgres-zone-voids-missing-date.md) |
+| `put_back_while_stopped_lifts_bar` | Partly fixed | [put-back-while-stopped-lifts-bar](bugs/put-back-while-stopped-lifts-bar.md) |
+| `restated_decision_hides_lost_estimates` | Fixed | [restated-decision-hides-lost-estimates](bugs/restated-decision-hides-lost-estimates.md) |
+| `restore_hides_restarted_hospital` | Fixed | [restore-hides-restarted-hospital](bugs/restore-hides-restarted-hospital.md) |
+| `restore_lists_live_member_as_expired` | Fixed | [restore-lists-live-member-as-expired](bugs/restore-lists-live-member-as-expired.md) |
+| `restore_readmits_replaced_machine` | Fixed | [restore-readmits-replaced-machine](bugs/restore-readmits-replaced-machine.md) |
+| `second_export_of_many_files_passes` | Fixed | [second-export-of-many-files-passes](bugs/second-export-of-many-files-passes.md) |
+| `seldom_treated_subgroup_widens_the_others` | Partly fixed | [seldom-treated-subgroup-widens-the-others](bugs/seldom-treated-subgroup-widens-the-others.md) |
+| `spark_question_leads_to_wrong_clock` | Partly fixed | [spark-question-leads-to-wrong-clock](bugs/spark-question-leads-to-wrong-clock.md) |
+| `time_zone_ignored_without_suffix` | Fixed | [time-zone-ignored-without-suffix](bugs/time-zone-ignored-without-suffix.md) |
+| `typo_rolled_back_stops_hospital` | Fixed | [typo-rolled-back-stops-hospital](bugs/typo-rolled-back-stops-hospital.md) |
+| `unknown_size_fails_lenient_study` | Partly fixed | [unknown-size-fails-lenient-study](bugs/unknown-size-fails-lenient-study.md) |
+| `unlinked_deaths_taken_for_strangers` | Fixed | [unlinked-deaths-taken-for-strangers](bugs/unlinked-deaths-taken-for-strangers.md) |
+| `upgrade_repeats_old_restore` | Fixed | [upgrade-repeats-old-restore](bugs/upgrade-repeats-old-restore.md) |
+| `variant_bounds_cap_other_outcome` | Fixed | [variant-bounds-cap-other-outcome](bugs/variant-bounds-cap-other-outcome.md) |
+| `stricter_policy_put_back_is_lost` | Fixed | [stricter-policy-put-back-is-lost](bugs/stricter-policy-put-back-is-lost.md) |
+| `policy_link_is_cut_by_put_back` | Fixed | [policy-link-is-cut-by-put-back](bugs/policy-link-is-cut-by-put-back.md) |
+| `bar_dated_ahead_is_undone` | Fixed | [bar-dated-ahead-is-undone](bugs/bar-dated-ahead-is-undone.md) |

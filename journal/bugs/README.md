@@ -656,16 +656,27 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 
 | Entry | Bug |
 |---|---|
+| [a-day-short-of-the-horizon](a-day-short-of-the-horizon.md) | Follow-up that ended a day early left the risk unknown (P16) |
+| [a-handful-of-frequent-patients](a-handful-of-frequent-patients.md) | A handful of patients with very many rows counted for less (W62) |
+| [a-request-sets-its-own-noise](a-request-sets-its-own-noise.md) | A request could drown a fitting round's noise, or turn it off |
 | [absent-site-with-unlike-patients](absent-site-with-unlike-patients.md) | The whole network's range missed an absent hospital with unlike patients |
 | [acceptance-on-stopped-machine](acceptance-on-stopped-machine.md) | An acceptance on a stopped standby did nothing |
+| [announced-growth-fakes-a-watch](announced-growth-fakes-a-watch.md) | Coordinators that had never started kept a cut-off site's watch alive |
+| [answer-counted-after-takeover](answer-counted-after-takeover.md) | A standby missed an answer that was counted just after it took over |
 | [appended-rows-taken-for-second-export](appended-rows-taken-for-second-export.md) | Appended rows were taken for a second export |
+| [approval-beside-a-clone-is-dropped](approval-beside-a-clone-is-dropped.md) | An approval was confirmed and dropped, once a clone had taken the lease |
 | [approval-covers-unshown-study](approval-covers-unshown-study.md) | An approval covered a study that was never shown |
 | [approve-refused-after-hostname-change](approve-refused-after-hostname-change.md) | `site approve` took its own node for another machine |
 | [arms-shared-one-course](arms-shared-one-course.md) | Both arms were extended along one course of the hazard |
 | [atlas-file-in-variant-refused](atlas-file-in-variant-refused.md) | An ATLAS file was refused in an outcome or a variant |
 | [bad-link-pauses-every-write](bad-link-pauses-every-write.md) | One coordinator's bad link paused everyone's writes (H6, H15, T5, T6) |
 | [balancing-frees-extreme-risks](balancing-frees-extreme-risks.md) | Balancing unbalanced the patients at either end of the risk |
+| [bar-dated-ahead-is-undone](bar-dated-ahead-is-undone.md) | A bar that was dated ahead was undone by the file before it |
+| [bar-hidden-in-both-files-is-lifted](bar-hidden-in-both-files-is-lifted.md) | A standby's bar was lifted if both files had already shut the column out |
+| [bar-in-standbys-file-is-lifted](bar-in-standbys-file-is-lifted.md) | An edit lifted a standby's bar that the edited file had never named |
 | [bar-voids-excluded-covariates](bar-voids-excluded-covariates.md) | A bar voided a set of excluded covariates |
+| [bedtime-dose-taken-for-far-midnight](bedtime-dose-taken-for-far-midnight.md) | One fixed hour passes for a neighbouring zone's midnight |
+| [binary-outcome-drops-landmark](binary-outcome-drops-landmark.md) | A binary outcome of a landmark series was run with no landmark |
 | [blank-is-zero-skips-text-flag](blank-is-zero-skips-text-flag.md) | `blank = "zero"` skipped a flag that was stored as text |
 | [blank-zero-ignored-beside-words](blank-zero-ignored-beside-words.md) | `blank = "zero"` did nothing in a column with any word |
 | [cents-get-a-cheap-site-refused](cents-get-a-cheap-site-refused.md) | One site's cents got a cheap site refused too |
@@ -673,6 +684,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [checker-forbids-a-set-aside-summary](checker-forbids-a-set-aside-summary.md) | The checker of promises forbade the summary of a site that was set aside |
 | [cluster-covariates-destroy-overlap](cluster-covariates-destroy-overlap.md) | A practice's own numbers destroyed overlap |
 | [clustered-deaths-counted-as-independent](clustered-deaths-counted-as-independent.md) | With `cluster`, competing deaths counted as independent |
+| [clustered-subgroups-too-wide](clustered-subgroups-too-wide.md) | With clusters, subgroups' intervals were twice as wide as needed |
 | [common-exclusion-of-zeros](common-exclusion-of-zeros.md) | A common exclusion passed where it was 0 throughout |
 | [competing-deaths-of-nobody-pass](competing-deaths-of-nobody-pass.md) | Competing deaths that joined no person were lost in silence |
 | [competing-event-narrowed-intervals](competing-event-narrowed-intervals.md) | A common competing event halved a secondary outcome's intervals |
@@ -680,9 +692,11 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [confirm-overrules-missing-revocation](confirm-overrules-missing-revocation.md) | `network confirm` readmitted a revoked analyst in silence |
 | [console-omop-pages-say-little](console-omop-pages-say-little.md) | The console did not name a study's concepts |
 | [console-predict-asks-for-formula](console-predict-asks-for-formula.md) | The console asked for a formula as if it were a column |
+| [console-variant-brings-hospital-back](console-variant-brings-hospital-back.md) | Leaving out a hospital in the form brought another back |
 | [costly-centre-taken-for-other-units](costly-centre-taken-for-other-units.md) | A truly costly centre was taken to have other units |
 | [count-hides-absent-hospital](count-hides-absent-hospital.md) | A count did not say that it lacked a hospital |
 | [counted-columns-taken-for-a-patient](counted-columns-taken-for-a-patient.md) | A header of many numbered columns was refused |
+| [crowd-credited-to-lone-total](crowd-credited-to-lone-total.md) | The budget credits other hospitals to a total that has none of them |
 | [curve-jumped-at-the-horizon](curve-jumped-at-the-horizon.md) | A curve jumped at the horizon, months after the last event |
 | [curved-bridges-have-no-allowance](curved-bridges-have-no-allowance.md) | With proxies, two curved bridges left a bias that no interval allowed for |
 | [cut-accept-spoils-renewals](cut-accept-spoils-renewals.md) | A coordinator with a half-installed key spoiled members' certificates |
@@ -696,6 +710,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [deaths-with-no-date](deaths-with-no-date.md) | Undated deaths counted as alive |
 | [declared-category-refuses-late-site](declared-category-refuses-late-site.md) | A late site was refused for its own codes in a declared category |
 | [declining-late-site-replans-for-ever](declining-late-site-replans-for-ever.md) | A published study was planned again without end |
+| [decoys-were-overrated](decoys-were-overrated.md) | Decoys were credited with hiding a patient's own traits |
 | [difference-across-zones](difference-across-zones.md) | Instants in two zones were subtracted as clock times |
 | [differing-sites-set-aside](differing-sites-set-aside.md) | Sound hospitals that differ were set aside for a lab that they never order |
 | [doomed-study-waits-for-tiny-site](doomed-study-waits-for-tiny-site.md) | A study that could not meet its rule waited for a tiny site (H10) |
@@ -706,10 +721,13 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [empty-concept-ancestor](empty-concept-ancestor.md) | With no ancestry, sets lost their descendants |
 | [empty-count-names-no-criterion](empty-count-names-no-criterion.md) | A count did not name the criterion that emptied the cohort |
 | [empty-count-offers-submission](empty-count-offers-submission.md) | A count of nobody offered to submit the study |
+| [empty-csv-blamed-on-its-first-row](empty-csv-blamed-on-its-first-row.md) | An empty CSV file was said to begin with a patient's values |
 | [empty-data-folder-exits](empty-data-folder-exits.md) | A site with an empty data folder was said to exit while its table was away |
+| [empty-table-variant-repeats-main](empty-table-variant-repeats-main.md) | A variant with `sites = {}` was a copy of the main study |
 | [end-of-time-moves-all-midnights](end-of-time-moves-all-midnights.md) | One time of day moved a whole column of dates |
 | [entry-earlier-episodes-unadjusted](entry-earlier-episodes-unadjusted.md) | Earlier episodes of the entry event were not adjusted for |
 | [entry-event-history-unadjusted](entry-event-history-unadjusted.md) | The kind of entry event was not adjusted for |
+| [envelope-keys-never-rotate](envelope-keys-never-rotate.md) | Envelope keys were never replaced |
 | [eunomia-nameless-concepts](eunomia-nameless-concepts.md) | The balance figure had lines with no name |
 | [eunomia-wrong-cause-of-exclusion](eunomia-wrong-cause-of-exclusion.md) | The flow chart gave the wrong cause of exclusion |
 | [every-omop-site-bars-something](every-omop-site-bars-something.md) | If every OMOP site barred some concept, no bar was allowed for |
@@ -717,6 +735,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [expired-coordinator-stalls-studies](expired-coordinator-stalls-studies.md) | A coordinator whose certificate had ended went on driving studies |
 | [expired-site-shows-as-offline](expired-site-shows-as-offline.md) | A site whose certificate had ended showed as offline |
 | [exposure-end-filler-never-stops](exposure-end-filler-never-stops.md) | An end date of 9999-12-31 made treatment last for ever |
+| [far-values-of-a-few-are-cut](far-values-of-a-few-are-cut.md) | Far values of under twenty patients were cut in silence (W31) |
 | [farewell-hides-the-seal](farewell-hides-the-seal.md) | A full disk could not use its ballast to seal an epoch |
 | [few-blanks-in-one-arm](few-blanks-in-one-arm.md) | A few blanks from a left join were taken as missing: partly fixed |
 | [file-cut-at-a-row-passes](file-cut-at-a-row-passes.md) | A file that is cut at the end of a row passes: partly fixed |
@@ -759,11 +778,13 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [identifier-beside-long-text-crashed](identifier-beside-long-text-crashed.md) | An identifier beside text of many values crashed the site |
 | [identifier-missed-among-changing-columns](identifier-missed-among-changing-columns.md) | An identifier was missed where a patient's rows differed in most columns |
 | [idle-site-registers-half-reload](idle-site-registers-half-reload.md) | An idle site registered a half reloaded table |
+| [idle-standby-new-secret-drops-bar](idle-standby-new-secret-drops-bar.md) | A new secret still dropped a bar on a standby that had never answered |
 | [impossible-sums-fail-study](impossible-sums-fail-study.md) | One site's impossible sealed sums failed the study |
 | [infinite-dates-became-blanks](infinite-dates-became-blanks.md) | Infinite dates became blanks |
 | [lacking-bias-stays-in-the-estimate](lacking-bias-stays-in-the-estimate.md) | The bias from a lacking covariate stayed in the estimate |
 | [lacking-lab-moves-secondary-outcome](lacking-lab-moves-secondary-outcome.md) | A lacking lab moved a secondary outcome away from its truth |
 | [lacking-sites-with-a-proxy-stay-in](lacking-sites-with-a-proxy-stay-in.md) | Sites that lacked a confounder, but had its proxy, stayed in |
+| [lagging-coordinator-gives-a-backup](lagging-coordinator-gives-a-backup.md) | A backup of a coordinator that lagged lacked published estimates |
 | [landmark-variant-runs-without-landmark](landmark-variant-runs-without-landmark.md) | A variant lost a follow-up that it needed |
 | [large-cohorts-are-not-charged](large-cohorts-are-not-charged.md) | Subtraction between large cohorts was free |
 | [large-faulty-sites-pass-for-a-family](large-faulty-sites-pass-for-a-family.md) | Two faulty hospitals with most of the patients passed for a family |
@@ -774,17 +795,24 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [late-centre-skews-effect-on-treated](late-centre-skews-effect-on-treated.md) | A late site was scored with limits, bounds and models that were made for other patients |
 | [late-deaths-of-small-arm-pass](late-deaths-of-small-arm-pass.md) | Late deaths in a small arm passed for censoring |
 | [late-site-fails-secondary-bounds](late-site-fails-secondary-bounds.md) | A study failed because the one site whose outcome varied was down |
+| [late-site-leaves-subgroup-barred](late-site-leaves-subgroup-barred.md) | A subgroup stayed withheld after a late site filled its empty arm |
 | [late-site-refused-for-formula](late-site-refused-for-formula.md) | A late site was refused because a formula was blank there |
+| [late-site-with-repeat-stays-is-cut](late-site-with-repeat-stays-is-cut.md) | A late site's patients were cut to the others' one row |
+| [later-subgroup-spoils-the-others](later-subgroup-spoils-the-others.md) | A subgroup that follows treatment made sound figures wrong |
+| [latest-disks-in-turn-are-set-aside](latest-disks-in-turn-are-set-aside.md) | The latest disks are set aside, if they are put back one at a time |
 | [lax-noise-is-rounded-away](lax-noise-is-rounded-away.md) | At a `mu` of 30, the sparse stage's counts had no noise |
+| [least-ignores-zones](least-ignores-zones.md) | LEAST and GREATEST compared clocks, not instants |
 | [likely-swap-not-allowed-for](likely-swap-not-allowed-for.md) | A small hospital's swapped arms were allowed for only when nearly sure |
 | [limit-fell-on-late-events](limit-fell-on-late-events.md) | The limit on one patient took late events from the headline's risks |
 | [lone-snapshot-serves-at-once](lone-snapshot-serves-at-once.md) | A snapshot of a lone coordinator denied studies |
 | [long-identifier-of-unknown-name](long-identifier-of-unknown-name.md) | An identifier with very many values was never asked about |
 | [loss-fitted-on-nobody](loss-fitted-on-nobody.md) | Further outcomes took their weights for censoring from an outcome that saw next to none |
+| [many-extracts-average-the-noise](many-extracts-average-the-noise.md) | Many extracts averaged a registration's noise away |
 | [mark-names-a-restated-decision](mark-names-a-restated-decision.md) | A reader of a wrong ledger could stop the right one |
 | [merger-blurs-a-later-version](merger-blurs-a-later-version.md) | A small late site cost a later version a subgroup, or its precision |
 | [miscoded-secondary-outcome-drops-its-site](miscoded-secondary-outcome-drops-its-site.md) | A miscoded secondary outcome took its hospital out of the whole study |
 | [mixed-clocks-refuse-age](mixed-clocks-refuse-age.md) | A doubt of hours refused a study of ages |
+| [monthly-appends-taken-for-second-export](monthly-appends-taken-for-second-export.md) | Monthly rows were taken for a second export |
 | [most-sites-lack-a-confounder](most-sites-lack-a-confounder.md) | Nine sites that lacked a confounder outvoted the one that had it |
 | [never-ignored-at-omop-site](never-ignored-at-omop-site.md) | `columns.never` did nothing at an OMOP site |
 | [new-authority-revives-decisions](new-authority-revives-decisions.md) | A new authority revived ended decisions |
@@ -792,15 +820,20 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [new-authority-standby-withdraws-hospital](new-authority-standby-withdraws-hospital.md) | After a new authority, a standby withdrew its hospital unasked |
 | [new-lab-feed-drops-cohort](new-lab-feed-drops-cohort.md) | A feed that began late cost most of the cohort |
 | [new-machine-takes-nameless-backup](new-machine-takes-nameless-backup.md) | A new machine took another network's backup of 0.2.0 |
+| [new-secret-drops-log-only-bar](new-secret-drops-log-only-bar.md) | A new secret dropped a bar that only the log held |
+| [no-summer-time-after-2037](no-summer-time-after-2037.md) | Zones had no summer time after 2037 |
 | [noise-passed-for-deaths](noise-passed-for-deaths.md) | With no deaths, a drug added both time free of the outcome and time lost to it |
 | [noise-sets-the-bounds](noise-sets-the-bounds.md) | One noisy count made an outcome's bounds 130 times too wide |
 | [noise-taken-for-blank-treatments](noise-taken-for-blank-treatments.md) | Noise was reported as blank treatments at a small site |
+| [noisy-mix-shifts-a-sites-profiles](noisy-mix-shifts-a-sites-profiles.md) | Noise on a small site's mix shifted all of its profiles |
 | [numpy-values-in-a-study](numpy-values-in-a-study.md) | A NumPy value in a study raised a bare TypeError |
+| [old-disk-loses-dictionary](old-disk-loses-dictionary.md) | An old disk lost a published dictionary unnoticed |
 | [old-disks-serve-unconfirmed](old-disks-serve-unconfirmed.md) | Old disks denied and accepted studies on no evidence |
 | [old-sites-have-no-secret](old-sites-have-no-secret.md) | A site from before 0.5.0 drew its noise and masks from its table alone |
 | [old-sites-policy-is-dropped](old-sites-policy-is-dropped.md) | A policy that a site of 0.4.0 tightened was accepted and dropped |
 | [old-standby-undoes-rejoining](old-standby-undoes-rejoining.md) | A standby of 0.4.0 undid each rejoining |
 | [oldest-duckdb-declines-every-study](oldest-duckdb-declines-every-study.md) | The oldest allowed DuckDB could build no cohort |
+| [omitted-site-counted-in-subgroup](omitted-site-counted-in-subgroup.md) | A site was listed as omitted from a subgroup, and counted in it (R6) |
 | [omop-bad-value-hangs-study](omop-bad-value-hangs-study.md) | One unreadable value hung a study |
 | [omop-corrected-extract-date-ignored](omop-corrected-extract-date-ignored.md) | A corrected extract date was ignored |
 | [omop-dated-backup-read-as-part](omop-dated-backup-read-as-part.md) | A dated backup was read as a part |
@@ -816,17 +849,24 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [omop-missing-part-read-as-whole](omop-missing-part-read-as-whole.md) | Two parts of three were read as a whole table |
 | [omop-outage-long-horizon](omop-outage-long-horizon.md) | An outage that touched everyone's follow-up was missed |
 | [omop-outages-in-other-tables](omop-outages-in-other-tables.md) | Outages were sought only in the outcomes' tables, and applied to all alike |
+| [omop-part-in-subfolder-is-skipped](omop-part-in-subfolder-is-skipped.md) | A table's part in a subfolder is passed over |
 | [omop-part-lacks-a-column](omop-part-lacks-a-column.md) | A Parquet part with no date column lost its records |
 | [omop-part-named-new-is-skipped](omop-part-named-new-is-skipped.md) | A part named `_new`, or a zipped one, was passed over |
+| [omop-postgres-utc-midnights](omop-postgres-utc-midnights.md) | A western server moved OMOP dates a day back |
 | [omop-renumbered-backup-read-as-part](omop-renumbered-backup-read-as-part.md) | An old export named `_1` was merged into its table |
 | [omop-retired-barred-concept](omop-retired-barred-concept.md) | A bar failed open when its concept was retired |
 | [omop-settings-miss-ids-and-vocabulary](omop-settings-miss-ids-and-vocabulary.md) | An OMOP source's settings missed ids, and spoilt Athena's files |
 | [omop-unsigned-ids-vanish](omop-unsigned-ids-vanish.md) | Unsigned 64-bit ids lost half the patients |
 | [omop-unused-values-stop-a-site](omop-unused-values-stop-a-site.md) | A fault in a value that no figure needs stopped an OMOP site |
+| [omop-utf16-part-is-skipped](omop-utf16-part-is-skipped.md) | A second file of a table was passed over if it was in UTF-16 |
 | [omop-zoned-dates-move-a-day](omop-zoned-dates-move-a-day.md) | Zoned timestamps moved day 0 |
 | [on-treatment-risk-where-nearly-all-stop](on-treatment-risk-where-nearly-all-stop.md) | An on-treatment risk was off where nearly all of an arm stops (W32) |
+| [one-site-with-repeat-stays-widens-others](one-site-with-repeat-stays-widens-others.md) | One hospital's repeated stays widened the others' own effects |
 | [one-stray-record-ends-follow-up](one-stray-record-ends-follow-up.md) | One misfiled record ended everyone's follow-up |
+| [one-timed-row-makes-dates-instants](one-timed-row-makes-dates-instants.md) | One timed row made 90 days 89.96 |
+| [one-timed-row-silences-zone-question](one-timed-row-silences-zone-question.md) | One timed row silenced the question about the zone |
 | [open-observation-periods](open-observation-periods.md) | A blank end of observation dropped everyone still enrolled |
+| [other-hospitals-hid-nobody](other-hospitals-hid-nobody.md) | A small hospital's budget held a week of many analysts' studies |
 | [other-units-swamp-the-bounds](other-units-swamp-the-bounds.md) | One site in far larger units set every site's noise |
 | [outage-begins-whole-queue](outage-begins-whole-queue.md) | After an outage, the whole queue ran at once (H9) |
 | [outage-missed-in-date-order](outage-missed-in-date-order.md) | An outage was missed in rows that were sorted by date |
@@ -835,17 +875,25 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [outcomes-of-nobody](outcomes-of-nobody.md) | A site whose outcomes joined no person was pooled |
 | [overlapping-sets-count-a-concept](overlapping-sets-count-a-concept.md) | Many concept sets could count a rare concept free of the budget |
 | [own-interval-ignores-the-bounds](own-interval-ignores-the-bounds.md) | A hospital's own interval missed a rare, large harm |
+| [partly-known-traits-distort-profiles](partly-known-traits-distort-profiles.md) | A site that lacked one modifier distorted every profile (W47) |
 | [paxos-rivals-on-long-links](paxos-rivals-on-long-links.md) | On long links, rivals for one key kept outbidding each other |
 | [pin-is-not-synced](pin-is-not-synced.md) | A power cut could take a study's pin with the database |
+| [policy-link-is-cut-by-put-back](policy-link-is-cut-by-put-back.md) | The node replaced a linked policy with a plain file |
+| [policy-typo-and-restart-hands-over](policy-typo-and-restart-hands-over.md) | A mistyped bar did not stop the machine that had the lease |
 | [postgres-cet-has-no-summer-time](postgres-cet-has-no-summer-time.md) | PostgreSQL read CET with no summer time |
 | [postgres-foreign-tables-stay-stale](postgres-foreign-tables-stay-stale.md) | Cohorts of foreign tables stayed stale |
 | [postgres-growth-taken-for-unfinished](postgres-growth-taken-for-unfinished.md) | New people with no deaths stopped a PostgreSQL site |
+| [postgres-half-loaded-deaths-pass](postgres-half-loaded-deaths-pass.md) | A half-loaded table of deaths passed |
 | [postgres-half-loaded-person-passes](postgres-half-loaded-person-passes.md) | A half loaded `person` passed in PostgreSQL |
+| [postgres-half-reload-of-busy-table](postgres-half-reload-of-busy-table.md) | A half-reloaded table passed if visits had several rows |
 | [postgres-infinity-is-a-date-unasked](postgres-infinity-is-a-date-unasked.md) | A filler among instants escaped its question |
+| [postgres-morning-round-loses-its-hour](postgres-morning-round-loses-its-hour.md) | The 08:00 round in Shanghai was read as midnight |
 | [postgres-numeric-identifier-refused](postgres-numeric-identifier-refused.md) | A declared numeric identifier was refused |
 | [postgres-reload-empties-table](postgres-reload-empties-table.md) | A reload in one transaction read as an empty table |
 | [postgres-schema-swap-mixes-releases](postgres-schema-swap-mixes-releases.md) | A schema that was swapped during a build mixed two releases |
 | [postgres-standby-keeps-old-cohort](postgres-standby-keeps-old-cohort.md) | A correction went unseen on a PostgreSQL standby |
+| [postgres-utc-midnights-move-a-day](postgres-utc-midnights-move-a-day.md) | A western server moved dates to the evening before |
+| [postgres-zone-voids-missing-date](postgres-zone-voids-missing-date.md) | A western server made a date of a listed blank |
 | [practice-grade-widens-interval](practice-grade-widens-interval.md) | A practice's grade of 1 to 3 doubled the interval |
 | [practice-score-taken-for-codes](practice-score-taken-for-codes.md) | A practice's deprivation score was questioned as codes |
 | [predict-crashes-on-blank-date](predict-crashes-on-blank-date.md) | `predict` crashed on a blank among timestamps |
@@ -854,16 +902,21 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [predict-refuses-dates-as-text](predict-refuses-dates-as-text.md) | `client.predict` refused dates given as text |
 | [predict-subtracts-clock-times](predict-subtracts-clock-times.md) | `predict` subtracted zoned timestamps as clock times |
 | [promoted-outcome-loses-its-time](promoted-outcome-loses-its-time.md) | A secondary outcome that became the main one lost its time |
+| [proxies-compare-unlike-patients](proxies-compare-unlike-patients.md) | With proxies, a site was set apart for its patients alone (W53) |
+| [put-back-while-stopped-lifts-bar](put-back-while-stopped-lifts-bar.md) | An old policy that was unpacked during an upgrade lifted a bar |
 | [quick-second-restore](quick-second-restore.md) | A second restore within ten seconds made every hospital rejoin |
 | [raised-min-cell-shows-small-counts](raised-min-cell-shows-small-counts.md) | Results showed counts under a hospital's raised `min_cell` |
 | [rare-sibling-taken-for-a-slip](rare-sibling-taken-for-a-slip.md) | A rare `stage iv` was questioned as a slip for `stage i` |
 | [readded-coordinator-stops-sealing](readded-coordinator-stops-sealing.md) | The steps for a stolen key stopped all sealing |
+| [reboot-waits-for-an-operator](reboot-waits-for-an-operator.md) | After a reboot with one site down, studies waited for an operator |
 | [record-id-displaced-hashed-mrn](record-id-displaced-hashed-mrn.md) | `record_id` was taken for the patient beside `hashed_mrn` |
 | [records-begin-taken-for-filler](records-begin-taken-for-filler.md) | The first day of the records was taken for a filler |
+| [regional-registry-is-questioned](regional-registry-is-questioned.md) | A regional registry of deaths is questioned |
 | [reject-before-restart-is-lost](reject-before-restart-is-lost.md) | A rejection beside an old node was lost |
 | [rejection-stays-on-one-machine](rejection-stays-on-one-machine.md) | A rejection held on one machine, and only for a study that had been held |
 | [rejoin-leaves-edited-policy-behind](rejoin-leaves-edited-policy-behind.md) | Rejoining on a stopped machine left its edited policy behind |
 | [release-log-put-back-is-cut](release-log-put-back-is-cut.md) | A release log that was copied into place was cut in mid-line |
+| [remainder-outlives-its-policy](remainder-outlives-its-policy.md) | A bar stayed after it was taken out on both machines |
 | [repeat-stays-make-age-a-code](repeat-stays-make-age-a-code.md) | In a narrow table of admissions, age was taken for codes |
 | [replaced-coordinator-listed-as-valid](replaced-coordinator-listed-as-valid.md) | A replaced coordinator's certificate was listed as valid |
 | [replaced-site-loses-its-risk](replaced-site-loses-its-risk.md) | A replaced site was given a low-risk site's effect |
@@ -874,7 +927,11 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [report-states-unknown-risk](report-states-unknown-risk.md) | A report opened with a risk that its warning called unknown |
 | [resized-network-drops-small-late-site](resized-network-drops-small-late-site.md) | A small late hospital stayed out after a change of coordinators |
 | [restart-beside-dead-coordinator](restart-beside-dead-coordinator.md) | An orderly restart beside a dead coordinator stopped the network |
+| [restated-decision-hides-lost-estimates](restated-decision-hides-lost-estimates.md) | Old disks lost estimates unnoticed, if a decision was the last write |
 | [restore-hides-newer-hospital](restore-hides-newer-hospital.md) | A restore hid a running hospital that had joined since the backup |
+| [restore-hides-restarted-hospital](restore-hides-restarted-hospital.md) | A restore hid a newer hospital whose node had been restarted |
+| [restore-lists-live-member-as-expired](restore-lists-live-member-as-expired.md) | After a restore, a member whose certificate worked was listed as expired |
+| [restore-readmits-replaced-machine](restore-readmits-replaced-machine.md) | A restore on new homes let a replaced machine back in |
 | [restore-reshuffles-seats](restore-reshuffles-seats.md) | A restore dealt out the seats afresh |
 | [restore-reuses-list-revision](restore-reuses-list-revision.md) | A restore used a revision of the coordinators' list twice |
 | [restore-withdraws-rejoined-hospital](restore-withdraws-rejoined-hospital.md) | A restore that lost nothing made a hospital withdraw |
@@ -885,8 +942,10 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [running-site-keeps-old-certificate](running-site-keeps-old-certificate.md) | A running site went on showing its old certificate |
 | [saving-lives-failed-the-controls](saving-lives-failed-the-controls.md) | A drug that lowered mortality failed a sound negative control |
 | [scale-hides-declared-missing-code](scale-hides-declared-missing-code.md) | A scale hid a code for unknown |
+| [sealed-study-told-more](sealed-study-told-more.md) | A sealed study told more of a patient than one of 0.4.0 (K11, T12) |
 | [seals-to-added-coordinators](seals-to-added-coordinators.md) | A site sealed to added coordinators unasked |
 | [second-export-doubled-patients](second-export-doubled-patients.md) | A second export to one folder doubled its patients |
+| [second-export-of-many-files-passes](second-export-of-many-files-passes.md) | A second export passed if each file had its own random name |
 | [second-export-passes-if-rows-differ](second-export-passes-if-rows-differ.md) | A second export passed if it was stamped or reordered |
 | [second-file-of-table-ignored](second-file-of-table-ignored.md) | The second file of an OMOP table was ignored |
 | [second-orderly-restart-stops-network](second-orderly-restart-stops-network.md) | A second orderly restart beside a dead coordinator stopped the network |
@@ -897,6 +956,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [secondary-risk-with-a-rare-drug](secondary-risk-with-a-rare-drug.md) | With a rare drug, a secondary outcome's risk without it was for other patients |
 | [secondary-rows-in-the-wrong-arm](secondary-rows-in-the-wrong-arm.md) | A secondary outcome's rows were thousands off in each arm |
 | [seldom-ordered-lab-widens-headline](seldom-ordered-lab-widens-headline.md) | A lab that was seldom ordered widened a sound headline |
+| [seldom-treated-subgroup-widens-the-others](seldom-treated-subgroup-widens-the-others.md) | A seldom treated subgroup widens the other figures |
 | [series-concept-list-crashes](series-concept-list-crashes.md) | Describing a plain change crashed |
 | [series-drops-secondary-time](series-drops-secondary-time.md) | A series dropped a secondary outcome's own time |
 | [series-page-hides-delay](series-page-hides-delay.md) | A pending series does not say whom it waits for |
@@ -908,6 +968,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [site-moves-to-narrow-link](site-moves-to-narrow-link.md) | A site that left a slow disk could move to a narrow link, and stay |
 | [sites-own-bends-unseen](sites-own-bends-unseen.md) | `predict --site` missed a hospital whose effect was curved |
 | [skewed-row-counts-drown-in-noise](skewed-row-counts-drown-in-noise.md) | With a long tail of stays, noise doubles the intervals |
+| [slow-sites-hide-a-narrow-link](slow-sites-hide-a-narrow-link.md) | Busy sites hid a coordinator's narrow link |
 | [small-hospital-accepts-first](small-hospital-accepts-first.md) | A study failed if a small hospital accepted new coordinators first (R1) |
 | [small-late-site-never-joins](small-late-site-never-joins.md) | A small hospital counted if it was on time, and never if it was late (R17) |
 | [small-sites-told-of-other-codes](small-sites-told-of-other-codes.md) | Small hospitals that code alike were said to use other codes |
@@ -917,36 +978,50 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [sound-policy-refused-as-reversed](sound-policy-refused-as-reversed.md) | A sound site was refused as having its treatment the other way round |
 | [sound-site-seems-mirrored](sound-site-seems-mirrored.md) | A sound site with its own mix of patients seemed to mirror the others |
 | [spare-descendant-holds-outcomes](spare-descendant-holds-outcomes.md) | One concept of many held an outcome's events in an absent table |
+| [spark-question-leads-to-wrong-clock](spark-question-leads-to-wrong-clock.md) | The question about UTC offered only the wrong answer |
 | [standby-reject-says-declined](standby-reject-says-declined.md) | On a standby, `site reject` reported success for any id |
 | [standby-slow-after-coordinator-restart](standby-slow-after-coordinator-restart.md) | After a coordinator's restart, a standby waited 30 s too long |
 | [standby-takes-over-for-the-wrong-causes](standby-takes-over-for-the-wrong-causes.md) | A standby answered around a mistyped policy, and never relieved an outdated machine |
 | [strata-taken-for-patients](strata-taken-for-patients.md) | Strata of age and sex were taken for patients |
 | [stray-quotes-swallow-records](stray-quotes-swallow-records.md) | Two stray quotes swallowed 12,000 OMOP records |
+| [stricter-policy-put-back-is-lost](stricter-policy-put-back-is-lost.md) | A stricter file that was put back never reached the standby |
 | [stuck-machine-covers-for-ever](stuck-machine-covers-for-ever.md) | A study waited for ever on a stuck machine |
 | [subgroup-by-a-secondary-outcome](subgroup-by-a-secondary-outcome.md) | A subgroup could be defined by a secondary outcome (W44) |
+| [subgroup-by-dose-widens-the-others](subgroup-by-dose-widens-the-others.md) | A subgroup by dose made the other subgroups seven times as wide |
 | [subgroup-column-is-not-adjusted](subgroup-column-is-not-adjusted.md) | A subgroup had the wrong sign if its column was no covariate |
 | [subgroup-tied-to-covariate-stays-confounded](subgroup-tied-to-covariate-stays-confounded.md) | A subgroup that went with a covariate stayed confounded |
+| [subgroup-unknown-to-the-models](subgroup-unknown-to-the-models.md) | A subgroup's figures rested on models that did not know it (W67) |
 | [subgroup-with-own-confounder-misses](subgroup-with-own-confounder-misses.md) | Two gaps in a subgroup's own weights |
 | [swapped-omop-site-test-drew-it-turned](swapped-omop-site-test-drew-it-turned.md) | The test of a swapped OMOP site drew it as already turned round |
 | [table-one-mean-of-rare-count](table-one-mean-of-rare-count.md) | Table 1 missed the mean of a count that is nearly always 0 |
 | [terminal-drops-a-labels-sign](terminal-drops-a-labels-sign.md) | The terminal dropped the sign that began an arm's label |
 | [terminal-drops-less-than](terminal-drops-less-than.md) | The terminal dropped the sign from an arm called <65 |
+| [test-process-pauses-its-own-relays](test-process-pauses-its-own-relays.md) | The loaded test of a bad link failed before any fault |
+| [thirty-frequent-patients-confound](thirty-frequent-patients-confound.md) | A value that only thirty frequent patients have confounds the effect |
 | [time-zone-hides-zero-dates](time-zone-hides-zero-dates.md) | A western zone made a date of the timestamp 0 |
+| [time-zone-ignored-without-suffix](time-zone-ignored-without-suffix.md) | `time_zone` did nothing to times in UTC with no Z |
 | [time-zone-moves-plain-dates](time-zone-moves-plain-dates.md) | `time_zone` moved plain dates back a day |
 | [timed-variant-refuses-series](timed-variant-refuses-series.md) | A timed variant made a series with an untimed outcome fail |
 | [trim-selects-by-covariate](trim-selects-by-covariate.md) | A column acted in a role that the policy had not given it |
 | [twenty-followed-taken-for-none](twenty-followed-taken-for-none.md) | Twenty patients who reached the horizon were taken for none (P16) |
 | [two-rare-covariates-hold-series](two-rare-covariates-hold-series.md) | Two nested rare covariates held a series |
+| [typo-rolled-back-stops-hospital](typo-rolled-back-stops-hospital.md) | A typo that was mended by a rollback stopped the hospital |
+| [unknown-size-fails-lenient-study](unknown-size-fails-lenient-study.md) | A small hospital counted as a billion patients after a restore |
 | [unlike-hospital-accepts-first](unlike-hospital-accepts-first.md) | A small hospital was left out if only an unlike one had also sealed |
+| [unlinked-deaths-taken-for-strangers](unlinked-deaths-taken-for-strangers.md) | Deaths with broken ids passed for a registry's strangers |
+| [unsealed-site-had-other-sums](unsealed-site-had-other-sums.md) | A site that does not seal could fail to answer a rehearsed study |
 | [unseen-subgroup-confounds-own-slope](unseen-subgroup-confounds-own-slope.md) | A hospital that never treated a subgroup got wrong profiles |
 | [unused-column-moves-dates](unused-column-moves-dates.md) | An unused column moved another's dates |
 | [unused-stamp-undoes-eastern-midnights](unused-stamp-undoes-eastern-midnights.md) | An unused time of export undid eastern midnights |
 | [up-hangs-after-restore](up-hangs-after-restore.md) | After a restore, `up` waited and did not say why |
 | [upgrade-command-loses-rejection](upgrade-command-loses-rejection.md) | A new command beside an old node condemned a sound database |
 | [upgrade-keeps-miscompiled-cohort](upgrade-keeps-miscompiled-cohort.md) | A study that was pending at an upgrade kept the old release's cohort |
+| [upgrade-repeats-old-restore](upgrade-repeats-old-restore.md) | An upgrade from 0.4.0 was taken for a restore |
 | [upgrade-revives-ended-withdrawal](upgrade-revives-ended-withdrawal.md) | An upgrade revived a withdrawal that had ended |
 | [upgrade-splits-arbiters](upgrade-splits-arbiters.md) | Coordinators with different arbiters did not hear each other |
 | [upgraded-omop-site-repeats-refused](upgraded-omop-site-repeats-refused.md) | An upgraded site sent answers that it had kept from 0.5.0 |
+| [utc-times-beside-dates](utc-times-beside-dates.md) | Times in UTC were some hours off a plain date |
+| [variant-bounds-cap-other-outcome](variant-bounds-cap-other-outcome.md) | A variant's bounds in days capped a cost in dollars |
 | [variant-death-becomes-composite](variant-death-becomes-composite.md) | A variant's `death = true` now adds to the set |
 | [variant-drops-stop](variant-drops-stop.md) | A variant reset the neighbours of the key that it changed |
 | [variant-exclude-widens-sites](variant-exclude-widens-sites.md) | Excluding a hospital added others |

@@ -48,6 +48,13 @@ def test_a_site_that_is_alone_or_does_not_seal_has_no_crowd():
     assert Crowd.of(*sent(1)) is None and Crowd.of(*sent(5, seals=False)) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K29: a site is not told who shares its total")
+def test_a_site_whose_minimum_keeps_its_total_apart_has_no_crowd():
+    request, _ = sent(5)
+    _, stricter = sent(5, min_cell=40)
+    assert Crowd.of(request, stricter) is None
+
+
 def few_treated():
     """One of the 25 is under 21, and one is 90."""
     return with_columns(
