@@ -1,5 +1,7 @@
 # Counting the other hospitals in a sealed total
 
+**This design [was undone](#why-it-was-undone).** Its code is `paths/crowd_in_the_budget.patch`.
+
 R8 again, after [decoys](budget-over-many-cohorts.md). A week of OMOP studies with one outcome had 66 of 241 held, and a week at a flat site with small arms had 30 to 98 of 200.
 `python -m benchmarks.privacy.small_hospitals` replays both.
 
@@ -70,3 +72,16 @@ On real nodes, with hospitals of 150, 600 and 600 rows, nine analysts ran 60 stu
 - A hospital that is alone, or does not seal, still holds such a week. So does any hospital for one analyst who runs dozens of these studies herself. Those charges are true, or cannot be told from true ones:
   `test_ordinary_studies_are_not_held_where_few_are_treated` stays an expected failure.
 - Where just one of a hospital's patients is over 90, `age < 90` is the campaign "with and without", and is held.
+
+## Why it was undone
+
+A tester showed that [the credit was given to totals with no crowd in them](bugs/crowd-credited-to-lone-total.md). We asked what a site would have to know for it to be true.
+
+| It must know | Could it? |
+|---|---|
+| That its batch has other hospitals | Only on a coordinator's word, after it has answered |
+| That no later version opens its sums apart, or the others' without it | No. A withdrawal or a discordant site can do so days later |
+| That no study of the other hospitals alone is subtracted | No. Any analyst may choose the sites, and this one is then never asked |
+| That the others have patients like her | No. Two analysts' washout lasted 39 studies, for 9, in a total of five hospitals |
+
+Only the first could be built, so nothing is credited. The weeks above are held as before, and a hospital must approve those studies or trust their analysts.

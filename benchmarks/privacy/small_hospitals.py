@@ -1,8 +1,8 @@
 """How many of a week's 200 ordinary studies, by many analysts, a small hospital's budget holds.
 
-    python -m benchmarks.privacy.small_hospitals flat | omop [--hospitals N] [--seed N]
+    python -m benchmarks.privacy.small_hospitals flat | omop [--seed N]
 
-The network's hospitals are all as small. Every held study is then approved, and charged.
+Every held study is then approved, and charged.
 """
 
 import dataclasses
@@ -21,7 +21,6 @@ from fedeffect.data.omop.manifest import Access, Allowance
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.cost import DRY_RUN, Cost, expected_cost, noise_and_cost
-from fedeffect.disclosure.crowd import Crowd
 from fedeffect.exact.message import canonical_json
 from fedeffect.local.inprocess import run_study
 from fedeffect.site.access.budget import Budget
@@ -45,28 +44,24 @@ CHOICES: dict[str, list[Any]] = {
 main = click.Group(help=__doc__)
 
 
-def _measured(question: Question, table: Table, hospitals: int) -> tuple[Cost, Crowd | None]:
+def _measured(question: Question, table: Table) -> Cost:
     """From a real summary."""
     run = run_study(question, dict.fromkeys("abc", table))
-    sent = run.request, run.summaries["a"]
-    crowd = Crowd.of(*sent)
-    assert crowd
-    return noise_and_cost(*sent, seals=True)[1], replace(crowd, size=hospitals - 1) if hospitals > 1 else None
+    return noise_and_cost(run.request, run.summaries["a"], seals=True)[1]
 
 
-def _held(week: Iterable[tuple[int, Question, Table, Cost]], crowd: Crowd | None) -> str:
+def _held(week: Iterable[tuple[int, Question, Table, Cost]]) -> str:
     ledger, held = Budget(Database(Path(":memory:"))), []
     for key, (analyst, question, table, cost) in enumerate(week):
         asked, is_dry = (str(key), str(analyst), question), cost == DRY_RUN
         held.append(ledger.would_overspend(*asked, table, Policy(), lambda: None, is_dry))
-        ledger.charge(*asked, cost, Policy(), None if is_dry else crowd)
+        ledger.charge(*asked, cost, Policy())
     return f"{sum(held)} of {len(held)} held"
 
 
 @main.command()
-@click.option("--hospitals", default=40)
 @click.option("--seed", default=0)
-def flat(hospitals: int, seed: int) -> None:
+def flat(seed: int) -> None:
     plain = Question(treatment="drug", outcome="died", outcome_type="binary", covariates=("age", "lab"))
     for rows, treated in (60, 0.3), (150, 0.3), (2000, 0.02):
         random = np.random.default_rng(seed)
@@ -78,17 +73,15 @@ def flat(hospitals: int, seed: int) -> None:
             chosen = {key: among[random.integers(len(among))] for key, among in CHOICES.items()}
             question = replace(plain, seed=number, **chosen)
             week.append((int(random.integers(20)), question, table, expected_cost(question)))
-        _, crowd = _measured(replace(plain, treatment="drug OR other_drug"), table, hospitals)
-        print(f"{rows} rows, {treated:.0%} treated:", _held(week, crowd), flush=True)
+        print(f"{rows} rows, {treated:.0%} treated:", _held(week), flush=True)
 
 
 @main.command("omop")
-@click.option("--hospitals", default=40)
 @click.option("--seed", default=4)
 @click.option("--people", default=20_000)
 @click.option("--outcomes", default=1)
 @click.option("--analysts", default=300)
-def of_omop(hospitals: int, seed: int, people: int, outcomes: int, analysts: int) -> None:
+def of_omop(seed: int, people: int, outcomes: int, analysts: int) -> None:
     network = omop.make_network([people], seed, share=world.SHARES)
     cohorts: dict[bytes, StoredCohort] = {}
     arrivals = traffic.week(200, 200, seed, analysts)
@@ -112,7 +105,7 @@ def of_omop(hospitals: int, seed: int, people: int, outcomes: int, analysts: int
         usual = max(
             (each for each in questions if each.new_users), key=lambda each: find(design_of(each)).rows
         )
-        cost, crowd = _measured(usual, find(design_of(usual)), hospitals)
+        cost = _measured(usual, find(design_of(usual)))
         week = (
             (
                 each.analyst,
@@ -122,7 +115,7 @@ def of_omop(hospitals: int, seed: int, people: int, outcomes: int, analysts: int
             )
             for each, asked in zip(arrivals, questions, strict=True)
         )
-        print(_held(week, crowd))
+        print(_held(week))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,6 @@
 
 **Cause.** The limit for all analysts charged each sealed sum as if the hospital were alone in its total. Ordinary cohorts leave one of a small hospital's patients alone by chance, but not one of the network's.
 
-**Fix.** That limit counts the other hospitals' patients, unless the studies could have been aimed. [The decision](../budget-and-the-crowd.md) has the figures, the costs and what is left.
+**A fix that was undone.** That limit counted the other hospitals' patients, unless the studies could have been aimed. [The decision](../budget-and-the-crowd.md) has the figures. It [let aimed studies through](crowd-credited-to-lone-total.md), so this part of R8 is open.
 
-**Tests.** `tests/site/access/test_pooling.py`. `tests/end_to_end/test_lost_budget.py` shows that real sites record the crowd, and recover it.
+**Tests.** The expected failure `test_ordinary_studies_are_not_held_where_few_are_treated`.

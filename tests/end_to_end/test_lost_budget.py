@@ -39,5 +39,4 @@ def test_a_rebuilt_budget_charges_what_each_study_cost_whether_or_not_it_was_sea
         network.json("submit", study, "--wait")
         for name, (first,) in before.items():
             assert first.cost.outcome < 0.9 * expected_cost(first.question).outcome
-            assert bool(first.crowd) == (name == "sealed")
             assert first in spent(homes[name])

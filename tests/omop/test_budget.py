@@ -36,7 +36,7 @@ def hospital(people, drugs=DRUGS):
     return database.patient(people, (cdm.TARGET, 0), (cdm.NAIL, -9), born=1890)
 
 
-def answered(database, documents, folder, analysts=1, crowd=None, cost=None):
+def answered(database, documents, folder, analysts=1, cost=None):
     """How many are answered before the first is held, if each costs what a small study does."""
     tables, ledger, cohorts = database.write(folder / "cdm"), Budget(Database(":memory:")), {}
     for count, document in enumerate(documents):
@@ -47,7 +47,7 @@ def answered(database, documents, folder, analysts=1, crowd=None, cost=None):
         analyst = str(count % analysts)
         if ledger.would_overspend(str(count), analyst, question, table, Policy(), lambda: None):
             return count
-        ledger.charge(str(count), analyst, question, cost or expected_cost(question), Policy(), crowd)
+        ledger.charge(str(count), analyst, question, cost or expected_cost(question), Policy())
     return len(documents)
 
 

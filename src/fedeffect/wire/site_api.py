@@ -218,8 +218,6 @@ class AnsweredStudy(Wire, frozen=True):
     """A study that the site's patients decided an answer to, with all that its privacy budget counts.
 
     `cost` is what each kind of fact cost in an estimate, if that was asked for and can be worked out.
-    If its sums were sealed beside other sites', `crowd` is their patients for each of this site's, and
-    `open_cost` is the part of the cost that was not sealed.
     """
 
     study: str
@@ -228,8 +226,6 @@ class AnsweredStudy(Wire, frozen=True):
     submitted: float
     answer: Literal["estimate", "dry_run", "refusal"]
     cost: dict[str, Annotated[float, Meta(ge=0)]] | msgspec.UnsetType = msgspec.UNSET
-    crowd: Annotated[float, Meta(ge=0)] | msgspec.UnsetType = msgspec.UNSET
-    open_cost: dict[str, Annotated[float, Meta(ge=0)]] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Received(Wire, frozen=True):

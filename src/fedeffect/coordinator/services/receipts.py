@@ -18,7 +18,6 @@ from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache
 from fedeffect.coordinator.state.packs import read_packed
 from fedeffect.coordinator.state.records import Answer, Round
 from fedeffect.disclosure.cost import noise_and_cost
-from fedeffect.disclosure.crowd import Crowd
 from fedeffect.exact.message import Message
 from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
 from fedeffect.messages.methods import METHOD
@@ -70,17 +69,15 @@ async def with_costs(
             packs = {pack for stage in records.stages_of(view, study) for pack in stage.packs}
             with suppress(MissingFile, Unavailable, ValueError, LookupError):  # it is then charged the most
                 files = await ledger.read_file(round.request), await read_packed(ledger, packs, summary)
-                found.append(await asyncio.to_thread(_with_cost, answered, *files))
+                found.append(replace(answered, cost=await asyncio.to_thread(_cost, *files)))
     return site_api.Received(studies=tuple(found))
 
 
-def _with_cost(study: site_api.AnsweredStudy, request: bytes, summary: bytes) -> site_api.AnsweredStudy:
+def _cost(request: bytes, summary: bytes) -> dict[str, float]:
     asked, sent = Message.decode(request), Message.decode(summary)
     if header_of(asked).method != METHOD:
         raise ValueError("its sums had another layout")
-    if crowd := Crowd.of(asked, sent):
-        study = replace(study, crowd=crowd.size, open_cost=asdict(crowd.open))
-    return replace(study, cost=asdict(noise_and_cost(asked, sent, seals=is_sealed(sent))[1]))
+    return asdict(noise_and_cost(asked, sent, seals=is_sealed(sent))[1])
 
 
 def _just_before(study: str, submitted: bytes) -> Turn:

@@ -10,14 +10,13 @@ import time
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import DRY_RUN, PLANNING, Cost, charged, expected_cost
-from fedeffect.disclosure.crowd import Crowd
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages.cohort.provenance import without_measurements
@@ -27,7 +26,6 @@ from fedeffect.site.access import spending
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Asked, Counts, Sums
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.access.pooling import in_the_crowd
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table
@@ -97,17 +95,9 @@ class Budget:
         finally:
             self._reserved.remove(entry)
 
-    def charge(
-        self,
-        key: str,
-        analyst: str,
-        question: Question,
-        cost: Cost,
-        policy: Policy,
-        crowd: Crowd | None = None,
-    ) -> None:
+    def charge(self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy) -> None:
         """Records an answer, once for each `key`. An estimate's cost includes that of its fitting."""
-        self._enter(key, analyst, _sums(question, cost, policy, crowd))
+        self._enter(key, analyst, _sums(question, cost, policy))
         if cost != DRY_RUN:
             fitting = _fitting_key(question)
             with self._database.transaction(durable=False) as connection:
@@ -186,12 +176,7 @@ class Budget:
                 _expected(question, policy, each.answer == "dry_run"), may_have_decoys=False
             )
             if each.cost:
-                crowd = (
-                    Crowd(each.crowd, msgspec.convert(each.open_cost, Cost))
-                    if each.crowd and each.open_cost
-                    else None
-                )
-                asked = _sums(question, msgspec.convert(each.cost, Cost), policy, crowd)
+                asked = _sums(question, msgspec.convert(each.cost, Cost), policy)
             elif each.answer == "refusal":
                 asked = _of_a_refusal(question, policy)
             key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))
@@ -279,10 +264,8 @@ def _is_exposing(
     checkpoint: Callable[[], None],
     looks: _Looks,
 ) -> bool:
-    """The analyst may have aimed her own studies, so no other hospital hides a patient in those."""
     budget = policy.approval.budget
     known: dict[Hashable, float] = {}
-    recent = [_alone(each) if each.analyst == new.analyst else each for each in recent]
     if isinstance(table, _Aligning):
         if _counts_a_concept(new, recent, table, policy):
             return True
@@ -295,10 +278,6 @@ def _is_exposing(
             column, studies, table, least, checkpoint, known, extrapolates=own, outsiders=outsiders
         )
 
-    def judged(column: str, studies: list[Asked], own: bool = False) -> float:
-        found = exposed(column, studies, own)
-        return in_the_crowd(found, studies, partial(exposed, column)) if found > _POOLED * budget else found
-
     for column, cost in sorted(new.asked.columns.items()):
         pooled = _reading(column, recent, table)
         own = [each for each in pooled if each.analyst == new.analyst]
@@ -310,16 +289,12 @@ def _is_exposing(
             if found + cost + since <= most:
                 continue
             studies = [each.asked for each in past]
-            found = judged(column, [*studies, new.asked], whose is not None)
+            found = exposed(column, [*studies, new.asked], whose is not None)
             looks[whose, column] = {each.key for each in past}, found
             # A study that adds nothing is not held for others', or they could stop its analyst.
-            if found > most and (whose or found > judged(column, studies) + _NO_RISE * budget):
+            if found > most and (whose or found > exposed(column, studies) + _NO_RISE * budget):
                 return True
     return False
-
-
-def _alone(entry: _Entry) -> _Entry:
-    return entry._replace(asked=entry.asked.alone) if isinstance(entry.asked, Sums) else entry
 
 
 def _counts_a_concept(new: _Entry, recent: list[_Entry], table: _Aligning, policy: Policy) -> bool:
@@ -376,15 +351,13 @@ def _fitting_key(question: Question) -> str:
     return "fitting " + sha256(canonical_json(without_measurements(question)))
 
 
-def _sums(question: Question, cost: Cost, policy: Policy, crowd: Crowd | None = None) -> Sums:
+def _sums(question: Question, cost: Cost, policy: Policy) -> Sums:
     scale = policy.release.mu**2 / question.noise_factor
-    if crowd:  # the models are fitted to totals
-        crowd = replace(crowd, open=replace(charged(question, crowd.open), modelled=0.0) * scale)
     may_have_decoys = question.is_omop and cost not in (DRY_RUN, PLANNING)
     spent = charged(question, cost) * scale
     with_no_table_one = charged(question, expected_cost(question)) * scale
     by_traits = max(spent.member - with_no_table_one.member, 0.0) * may_have_decoys
-    return Sums(question, spent, may_have_decoys=may_have_decoys, by_traits=by_traits, crowd=crowd)
+    return Sums(question, spent, may_have_decoys=may_have_decoys, by_traits=by_traits)
 
 
 def _expected(question: Question, policy: Policy, dry_run: bool) -> Sums:

@@ -41,7 +41,7 @@ from fedeffect.study.table import Labels, Table, spans
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
-OTHERS_VARIANCE = 0.16
+_OTHERS_VARIANCE = 0.16
 """The variance assumed for another patient's unknown value: that of an outcome which one patient in five has.
 It and the sizes below are judgements."""
 _BLOCK_ROWS = 16_384
@@ -112,7 +112,7 @@ def exposure(
             return 0.0
         precisions = [spent[group] for group in released]
         hiding = (moved for each in cover for moved in read(each, released))
-        variances = OTHERS_VARIANCE + (0.0 if unusual is None else _of_decoys(released, unusual))
+        variances = _OTHERS_VARIANCE + (0.0 if unusual is None else _of_decoys(released, unusual))
         return _largest(
             precisions,
             lambda: (pair for each in blocks() for pair in read(each, released)),
@@ -237,15 +237,15 @@ def _largest(
         seen = whitener @ changes
         own = np.einsum("cgp,cgp->cp", seen, seen)
         # The covariance holds the patient's own variance too, which the Woodbury identity takes out.
-        rest = np.maximum(1 - OTHERS_VARIANCE * own.sum(axis=0), 1e-6)
+        rest = np.maximum(1 - _OTHERS_VARIANCE * own.sum(axis=0), 1e-6)
         is_slight = rest > 1 - _SLIGHT
         sizes, axes = np.linalg.eigh(np.einsum("cgp,dgp->pcd", *[seen[..., ~is_slight]] * 2))
-        alone = np.einsum("pck,pk->pc", axes * axes, sizes / np.maximum(1 - OTHERS_VARIANCE * sizes, 1e-6))
+        alone = np.einsum("pck,pk->pc", axes * axes, sizes / np.maximum(1 - _OTHERS_VARIANCE * sizes, 1e-6))
         largest = max(largest, alone.max(initial=0), (own / rest * is_slight).max())
         if perhaps is not None:
             unseen = np.flatnonzero((changes[0] != perhaps).any(axis=0))
             most = whitener @ perhaps[:, unseen]
-            shared = OTHERS_VARIANCE * np.square((most * seen[0][:, unseen]).sum(axis=0)) / rest[unseen]
+            shared = _OTHERS_VARIANCE * np.square((most * seen[0][:, unseen]).sum(axis=0)) / rest[unseen]
             largest = max(largest, (np.square(most).sum(axis=0) + shared).max(initial=0))
     return float(largest)
 

@@ -6,10 +6,8 @@ from functools import partial
 from typing import NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import PLANNING, Cost
-from fedeffect.disclosure.crowd import Crowd
 from fedeffect.disclosure.decoys import Decoys
 from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.study.conditions import Condition, Not, conjuncts
@@ -47,32 +45,13 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
     @cached_property
     def columns(self) -> dict[str, float]:
         """The columns that it reads, each with the most that it can expose of a patient's value."""
-        arms, at = self.arms, len(self._cohort)
+        treated = condition_of(self.question, self.question.treatment)
+        arms, at = (treated, Not(treated)), len(self._cohort)
 
         def outside(arm: Condition, costs: dict[Group, float]) -> float:
             return sum(cost for group, cost in costs.items() if group.within[at : at + 1] != (arm,))
 
         return {column: max(outside(arm, costs) for arm in arms) for column, costs in self._groups.items()}
-
-    @cached_property
-    def arms(self) -> tuple[Condition, Condition]:
-        treated = condition_of(self.question, self.question.treatment)
-        return treated, Not(treated)
-
-    @property
-    def crowd_size(self) -> float:
-        """The other hospitals' patients in its sealed sums, for each of this one's."""
-        return 0.0
-
-    @cached_property
-    def unsealed(self) -> "Asked":
-        """What it told apart from those sums."""
-        return self
-
-    @property
-    def has_common_washout(self) -> bool:
-        """Whether those whom it leaves out for a prior outcome had one that many people have."""
-        return False
 
     def groups(self, column: str, *, by_value: bool) -> Iterator[tuple["Group", float]]:
         """Those that sum the column, with their costs.
@@ -128,26 +107,8 @@ class Sums(Asked, frozen=True):
     """Dry runs have none, and nor had any summary up to release 0.5.0."""
     by_traits: float = 0.0
     """The part of the cost of membership that is told by a patient's own traits, which decoys lack."""
-    crowd: Crowd | None = None
     decoys: Decoys | None = None
-    is_outcome_common: bool = False
-    """This and `decoys` are known only beside its table."""
-
-    @property
-    def crowd_size(self) -> float:
-        return self.crowd.size if self.crowd else 0.0
-
-    @cached_property
-    def unsealed(self) -> Asked:
-        return replace(self, cost=self.crowd.open, by_traits=0.0) if self.crowd else self
-
-    @cached_property
-    def alone(self) -> Asked:
-        return replace(self, crowd=None) if self.crowd else self
-
-    @property
-    def has_common_washout(self) -> bool:
-        return self.is_outcome_common
+    """Known only beside its table."""
 
     @property
     def _decoys(self) -> Decoys | None:

@@ -19,7 +19,6 @@ from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.disclosure.decoys import Decoys
 from fedeffect.exact.message import canonical_json
 from fedeffect.exact.random import Keys
-from fedeffect.messages.protocol import SMALLEST_CELL
 from fedeffect.site.access.groups import Asked, Counts, Group, Sums, prior_flags
 from fedeffect.study.conditions import Condition, Not
 from fedeffect.study.formulas import ColumnReference
@@ -61,18 +60,6 @@ class _OtherOutcome(Asked, frozen=True):
     alike: Asked
     column: str
     prior: str
-
-    @cached_property
-    def arms(self) -> tuple[Condition, Condition]:
-        return self.alike.arms
-
-    @property
-    def crowd_size(self) -> float:
-        return self.alike.crowd_size
-
-    @cached_property
-    def unsealed(self) -> Asked:
-        return replace(self, alike=self.alike.unsealed)
 
     def is_main(self, column: str) -> bool:
         return False
@@ -137,7 +124,7 @@ class WithPastCohorts:
 
     def own(self, asked: Asked) -> Asked:
         """The study that this table was compiled for."""
-        return _beside(asked, self._cohort)
+        return _with_decoys(asked, self._cohort)
 
     def close_calls(self, question: Question, counts: range) -> list[frozenset[int]]:
         """The concepts of each of a study's sets whose patients number one of these counts.
@@ -187,7 +174,7 @@ class WithPastCohorts:
             return None
         others = other_outcomes(question)
         past = _Past(
-            _beside(asked, cohort),
+            _with_decoys(asked, cohort),
             {},
             defaultdict(list),
             defaultdict(list),
@@ -258,12 +245,10 @@ class _Outsiders:
         return None
 
 
-def _beside(asked: Asked, cohort: StoredCohort) -> Asked:
-    if not isinstance(asked, Sums):
-        return asked
-    people, _ = cohort.provenance.outcomes.get(asked.question.outcome, (0, None))
-    decoys = Decoys.of(asked.question, cohort) if asked.may_have_decoys else None
-    return replace(asked, decoys=decoys, is_outcome_common=people >= SMALLEST_CELL)
+def _with_decoys(asked: Asked, cohort: StoredCohort) -> Asked:
+    if isinstance(asked, Sums) and asked.may_have_decoys and (decoys := Decoys.of(asked.question, cohort)):
+        return replace(asked, decoys=decoys)
+    return asked
 
 
 def _shared_rows(ours: Keys, theirs: Keys) -> tuple[NDArray[np.intp], NDArray[np.intp]]:

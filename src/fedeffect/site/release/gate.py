@@ -18,7 +18,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect.dictionary.usual_codes import without_public_parts
-from fedeffect.disclosure.crowd import Crowd
 from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
@@ -181,9 +180,7 @@ class Gate:
         question = question_of(answer.request)
         self._charged_again(answer)
         if sent.cost and not Noise(answer.limits).is_off:
-            may_be_alone = answer.task.late or header_of(answer.request).step != "score"
-            crowd = None if may_be_alone else Crowd.of(answer.request, sent.summary)
-            self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy, crowd)
+            self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy)
         elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:
             self._budget.charge_fitting(answer.key, answer.task.owner, question, policy)
         return answer

@@ -1,0 +1,61 @@
+"""A site cannot tell who shares its totals, so the limit for all analysts counts on no other hospital."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.cost import expected_cost
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import question_of
+from fedeffect.site import answers
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.database import Database
+from fedeffect.site.release.gate import Gate, ProposedSummary
+from fedeffect.site.release.release_log import ReleaseLog
+from tests.estimation.pipeline import wards
+from tests.omop import test_budget as omop
+from tests.site.access.test_budget import CAMPAIGNS, hospital
+from tests.site.harness import open_policy, question
+from tests.site.release.test_sealed_release import COMMITTEE, TASK
+
+
+def answered(studies, analysts):
+    ledger, table = Budget(Database(":memory:")), hospital()
+    for count, changes in enumerate(studies):
+        asked = str(count), str(count % analysts), replace(question(), **changes)
+        if ledger.would_overspend(*asked, table, Policy(), lambda: None):
+            return count
+        ledger.charge(*asked, expected_cost(asked[-1]), Policy())
+    return len(studies)
+
+
+@pytest.mark.parametrize("min_cell", [11, 40])
+def test_the_others_who_planned_a_study_do_not_delay_its_hold(tmp_path, min_cell):
+    """One patient in each arm can have the outcome. A higher minimum has the site's total opened apart."""
+    sites = wards.wards(*[300] * 5)
+    for at, columns in enumerate(sites.values()):
+        columns["n"] = np.arange(300.0) + 300 * at
+        columns["treated"][:2] = 0, 1
+    request = wards.run(sites, outcome="died AND n < 2", outcome_type="binary").request
+    table, limits = wards.tables(sites)["site_0"], Limits(min_cell=min_cell)
+    draft = answers.answer(request, "site_0", table, limits, Workspace(tmp_path))
+    gate = Gate("site_0", ReleaseLog(tmp_path / "log"), database := Database(":memory:"))
+    for name in "abcdefghi":
+        task = replace(TASK, study=name, step="score", owner=name)
+        summary = ProposedSummary(task, "pin", request, limits, name, draft, committee=COMMITTEE)
+        assert gate.release(summary, open_policy()).kind == "summary"
+    assert Budget(database).would_overspend("j", "j", question_of(request), table, Policy(), lambda: None)
+
+
+@pytest.mark.parametrize("name", CAMPAIGNS)
+def test_analysts_who_share_a_campaign_get_only_twice_as_far_as_one(name):
+    studies = CAMPAIGNS[name][0][:100]
+    assert answered(studies, 5) <= 2 * answered(studies, 1) + 1
+
+
+@pytest.mark.parametrize("analysts", [2, 17])
+def test_a_shared_washout_is_held_though_its_outcome_is_common(tmp_path, analysts):
+    database = omop.hospital(150, omop.DRUGS[:2])
+    assert omop.answered(database, omop.CAMPAIGNS["a washout"] * 2, tmp_path, analysts) <= 9
