@@ -15,38 +15,38 @@ In each of four scripts, 11 summaries of a barred column left.
 - **In force is what the file and every standing entry allow.** It is computed at each use. The node never writes the file.
 - **Each change is entered under a new name.** So a restriction takes effect and reaches the log whatever its date, and however often it has been seen.
 - **An unreadable file is an entry too.** It stops every machine, and the lease changes with the log, so the coordinators refuse what is already on its way.
-- **An edit lifts only what its file showed.** The book notes each version of the file that allowed more than a standing entry. What any of those allowed is never lifted by an edit there
-  (`site/access/lifting.py`). This answers the objection that made 0.5.0 cut the file. It also covers a file that is emptied and filled again.
+- **An edit ends only its own machine's entries.** A copied home makes its own.
+- **No file gives back what the hospital took away.** An entry stands if it has a restriction that both the new file and any other policy in the log lack.
 - **Whatever is left needs a person:** `site policy --accept`.
 
-## One use of a file's times remains
+## Why a person must confirm
 
-Take two histories. In one, an officer bars a column and later deletes that line. In the other, she bars it, and the earlier file is unpacked over the home. The bytes of the file, the book and the log are the same
-in both. The first must lift the bar, and the second must not. Only the file system knows which happened.
+Take two histories. In one, an officer bars a column and later deletes that line. In the other, she bars it, and the earlier file is copied back with `cp`. The file, its dates, the book and the log are the same in both.
+So we ask only whether the file *could* be an old one, edited or not, which the log can answer.
 
-So a change counts as an edit only if the file was modified after the last one *arrived* (its time of change, which no copy can set), and that very version was never entered. A file that is dated ahead of its own
-arrival has no true date, and counts only if the log has never held its policy. The node's clock is not read. A change that fails this test loses nothing: its restrictions hold, the earlier ones hold too, and the hospital is asked.
+An earlier design guessed. It took a file for an edit if it was dated after the last one, let the machine that answered adopt the others' entries, and split entries into a lifted part and a remainder.
+Testers got past it in three ways ([L12](bugs/old-file-lifts-later-bars.md)). Its code is in `paths/edits_told_by_dates.patch`.
 
-`cp` of an old file with no date is, to the file system too, the same as typing it. That lifts what the present file showed, as in 0.5.0.
+One comparison of dates is left, and it can only keep a restriction: a file that is dated before the last one arrived counts as an old one, though no node has read it.
+A draft that no node has read, copied without its date, can lift a bar that every policy in the log has had. That is the same event as allowing a column for the first time.
 
 ## Options
 
 | Option | Why not |
 |---|---|
-| Every loosening needs a command | It reads no date at all. But the manual has always said that an edit applies at once |
-| Words that were seen before need a command, and new words do not | Deleting the line that one has just added is the commonest loosening. And a draft from before the first start has new words |
-| Know a version by its exact date alone | `tar` and `zip` round dates |
+| Every loosening needs a command | Each hospital would need it to allow a new column, and `new_authority_revives_old_decisions` allows one by an edit |
+| Words that were seen before need a command | An old file that is then edited has new words |
+| Count only policies with lower numbers as old | It would spare the command where both machines' files are edited. But a new standby numbers its first entry before it has seen the log |
 | A revision number in the file | The officer must raise it, and no present file has one |
-| An entry that the file does not show in full stands whole | Simpler, but after a takeover the standby could lift nothing by an edit, even what its own file barred |
 
 These were weighed by reasoning, and none was built.
 
 ## What it costs
 
-A bar that only the log has can no longer be lifted by editing the cut file, or by moving `policy.old.toml` back. It takes the command. So does a lost machine's bar, if the survivor's file was stricter in some way.
-A mistake on a machine that is then lost takes `site policy --resume`.
-A looser file that comes with an old date needs it too, where 0.5.0 obeyed. A change is entered 50 ms after it is seen, or 1 s if the file is empty or unreadable, since it may be half saved.
-A machine whose disk is full can enter nothing, so its edit binds the standby only once there is room (`bar_on_a_full_disk`, an expected failure). A mistake logged in advance, as the report of a full disk is, could close that. It was not built.
+0.5.0 obeyed every edit. It now takes `--accept` to undo a tightening, to loosen anything with a standby, and to loosen anything after a new secret, host name or path.
+A file that lies empty for over 1 s is a tightening. An edit that gives something back lifts nothing else either, until it is accepted. `up --policy` accepts its file.
+A mistake on a machine that is then lost or renamed takes `site policy --resume`.
+A change is entered 50 ms after it is seen, or 1 s if the file is empty or unreadable, since it may be half saved.
 
 ## The simulator
 

@@ -8,4 +8,4 @@
 
 **Test:** `test_an_edit_lifts_no_bar_that_another_machine_added_while_both_barred_everything`.
 
-A bar that both files name can still be lifted, for one machine, by editing its file alone.
+A bar that both files named could still be lifted on one machine. That was [fixed later](old-file-lifts-later-bars.md).

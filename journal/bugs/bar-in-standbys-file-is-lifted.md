@@ -8,4 +8,4 @@
 
 **Test:** `test_an_edit_lifts_no_bar_that_another_machine_added_while_the_file_allowed_less`.
 
-The script's `WAY=both` still fails, by choice. There a person takes the bar out of one of two like files. That is a new decision, which 0.5.0 obeyed on that machine, and the manual now says so.
+The script's `WAY=both` still failed. There a person takes the bar out of one of two like files. That was [fixed later](old-file-lifts-later-bars.md).

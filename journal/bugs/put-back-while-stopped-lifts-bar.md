@@ -6,6 +6,6 @@
 
 **The fix.** That book's own date stands in, since it was written after the file arrived.
 
-**Test:** `test_a_file_that_is_put_back_during_an_upgrade_is_told_from_an_edit`.
+**Test:** `test_a_file_that_is_put_back_during_an_upgrade_lifts_no_bar`.
 
-**The script's `WAY=edit` still fails.** There the old file is unpacked and then edited, all while the node is stopped. Had the officer deleted the bar and made the same edit, the file's bytes and dates would be the same.
+The script's `WAY=edit` still failed. There the old file is unpacked and then edited, all while the node is stopped. That was [fixed later](old-file-lifts-later-bars.md).

@@ -36,7 +36,6 @@ def signer(name=SITE, root_key=pki.new_key()):  # noqa: B008 (all are of one net
 
 
 SIGNER = signer()
-POLICIES = Policies(SIGNER, SEAL)
 HOUR_NS = 3600 * 10**9
 
 
@@ -118,6 +117,7 @@ class HospitalMachine(Caller):
         super().__init__(world, name)
         self.history, self.disk, self.is_cut_off = history, Disk(), False
         self.machine, self._task, self._looks = None, None, 0
+        self.policies = Policies(SIGNER, SEAL, name)
 
     def start(self):
         if self._task is None:
@@ -181,10 +181,10 @@ class HospitalMachine(Caller):
         self._looks += 1
         disk, nonce = self.disk, f"{self.name}-{self._looks}"
         if disk.is_mistyped:
-            return POLICIES.enter_mistake(disk.book, self.name, nonce)
+            return self.policies.enter_mistake(disk.book, nonce)
         if disk.seen[-1:] != (disk.file,):
             self.disk = replace(disk, seen=(*disk.seen, disk.file))
-        return POLICIES.enter(disk.book, disk.file, nonce)
+        return self.policies.enter(disk.book, disk.file, nonce)
 
     def _readable(self):
         """No exchange carries a denial that has only ever been in a mistyped file."""
@@ -193,14 +193,14 @@ class HospitalMachine(Caller):
 
     def _settled_policy(self):
         book, own = self.disk.book, self.disk.file.policy
-        if self.disk.is_mistyped or not POLICIES.has_entered(book, own):
+        if self.disk.is_mistyped or not self.policies.has_entered(book, own):
             raise PolicyError
-        self.disk = replace(self.disk, book=POLICIES.adopt(book, own))
+        self.disk = replace(self.disk, book=self.policies.note(book, own))
         return self.policy
 
     @property
     def policy(self):
-        return POLICIES.in_force(self.disk.book, self.disk.file.policy)
+        return self.policies.in_force(self.disk.book, self.disk.file.policy)
 
     async def _answer(self, machine, policy, term_began_at):
         """A registration stands for any answer, since the same check of the lease lets both in."""
@@ -244,9 +244,9 @@ class HospitalMachine(Caller):
         self.place(policy_denying(denied), round(now() * 1e9) + dated_ahead)
 
     def lift_all_but(self, denied):
-        """Changes that no node saw apart are one edit."""
-        for file in (*self.disk.seen[-1:], self.disk.file):
-            for column in denied_by(file.policy) - denied:
+        """However a file came, it may lift only a bar that every file of this disk has had."""
+        for column in {*SENSITIVE}.intersection(*(denied_by(file.policy) for file in self.disk.seen)):
+            if self.disk.seen and column not in denied:
                 self.history.lifted_at[column] = now()
 
     def place(self, policy, written_at):
@@ -256,7 +256,7 @@ class HospitalMachine(Caller):
         for column in sorted(denied_by(policy) - denied_by(self.disk.file.policy)):
             self.history.restrictions.append(made := Restriction(column, now()))
             unsent = *unsent, made
-        if POLICIES.has_entered(self.disk.book, policy):  # the edits have cancelled out
+        if self.policies.has_entered(self.disk.book, policy):  # the edits have cancelled out
             unsent = tuple(each for each in unsent if each.of not in SENSITIVE)
         self.disk = replace(self.disk, file=PolicyFile(policy, written_at, round(now() * 1e9)), unsent=unsent)
 
@@ -273,14 +273,14 @@ class HospitalMachine(Caller):
         with suppress(TimeoutError):
             await self.reconcile(Machine("", self.name))
         with suppress(PolicyError):
-            book = POLICIES.accept(self.disk.book, self.disk.file, self._nonce())
+            book = self.policies.accept(self.disk.book, self.disk.file, self._nonce())
             self.disk = replace(self.disk, book=book)
             for lifted in {*SENSITIVE} - denied_by(self.disk.file.policy):
                 self.history.lifted_at[lifted] = now()
 
     def resume(self):
         self.history.lifted_at[MISTAKE] = now()
-        self.disk = replace(self.disk, book=POLICIES.end_mistakes(self.disk.book, self._nonce()))
+        self.disk = replace(self.disk, book=self.policies.end_mistakes(self.disk.book, self._nonce()))
 
     def _nonce(self):
         return str(self.world.random.getrandbits(64))
@@ -424,20 +424,11 @@ class PolicyEvents(Events):
     KINDS = "misdate", "mistype", "accept", "stop", "old_disk", "copied_disk", "lost_book", "cut_off", "wait"
 
     async def put_back(self, machine):
-        """Any machine's file, perhaps from an archive that keeps only whole seconds.
-
-        It is an edit if it was made since this machine's own file, or has new words and no true date.
-        """
-        file, unit = self.random.choice(self.disks).file, self.random.choice([1, 10**9])
-        seen = machine.disk.seen
-        if file.written_at > file.arrived_at:
-            is_edit = all(each.policy != file.policy for each in seen)
-        else:
-            own = (each for each in seen if each.written_at == seen[-1].written_at)
-            is_edit = any(file.written_at >= each.arrived_at for each in own)
-        if is_edit:
-            machine.lift_all_but(denied_by(file.policy))
-        machine.place(file.policy, file.written_at // unit * unit)
+        """Any machine's file, with a new date, its own, or its own in whole seconds."""
+        file = self.random.choice(self.disks).file
+        machine.lift_all_but(denied_by(file.policy))
+        dates = round(now() * 1e9), file.written_at, file.written_at // 10**9 * 10**9
+        machine.place(file.policy, self.random.choice(dates))
 
     async def misdate(self, machine):
         machine.toggle(self.random.choice(SENSITIVE), self.random.choice([HOUR_NS, -HOUR_NS]))
@@ -452,7 +443,7 @@ class PolicyEvents(Events):
     async def copied_disk(self, machine):
         """The files of a disk that its node had looked at, each with a new date."""
         machine.stop()
-        seen = [disk for disk in self.disks if POLICIES.has_entered(disk.book, disk.file.policy)]
+        seen = [disk for disk in self.disks if machine.policies.has_entered(disk.book, disk.file.policy)]
         machine.disk = self.random.choice([Disk(), *seen])
         machine.place(machine.disk.file.policy, round(now() * 1e9))
         machine.start()

@@ -22,6 +22,7 @@ from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
+from fedeffect.site.decisions import policies
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Signer
 from fedeffect.site.decisions.policies import Policies
@@ -113,7 +114,7 @@ async def last_view(ledger_cache, sync=LedgerCache.sync):
 
 
 def end_all_policies(_, book, *arguments):
-    return book, names(book.log.standing("policy"))
+    return names(book.log.standing("policy"))
 
 
 def ignore_lease(service, site, _, check=DecisionService.check_lease):
@@ -153,8 +154,10 @@ MUTANTS = {
     "rejection-stays-local": Mutant(
         "decisions", "rejection holds", [(Book, "reject", lambda book, *_: book)]
     ),
-    "edit-ends-unseen-policies": Mutant("decisions", "denial holds", [(Policies, "_lift", end_all_policies)]),
-    "any-file-is-an-edit": Mutant("policies", "denial holds", [(Policies, "_is_edit", lambda *_: True)]),
+    "edit-ends-unseen-policies": Mutant(
+        "decisions", "denial holds", [(Policies, "_replaced", end_all_policies)]
+    ),
+    "any-file-is-an-edit": Mutant("policies", "denial holds", [(policies, "_gives_back", lambda *_: False)]),
     "mistake-stays-local": Mutant(
         "policies", "denial holds", [(Policies, "enter_mistake", lambda _, book, *names: book)]
     ),

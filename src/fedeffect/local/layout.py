@@ -27,6 +27,7 @@ from fedeffect.ledger import LedgerError
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import PolicyError, open_policy, read_policy, write_policy
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome, SiteSettings
 from fedeffect.study.strict import read_toml
 from fedeffect.support.threads import threads_before_a_fork
@@ -148,6 +149,8 @@ def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
     write_toml(home.settings_file, SiteSettings(source, local_network=True))
     if policy:
         home.policy_file.write_bytes(_sealing_by_default(policy))
+        if home.decisions_file.exists():
+            BookStore(home).accept_policy()
     elif not home.policy_file.exists():
         write_policy(home.policy_file, open_policy())
     else:

@@ -10,12 +10,14 @@ from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal
 from fedeffect.site.decisions.policies import Policies, PolicyFile
 from fedeffect.wire.decisions import PAGE_BYTES, Decision, Exchanged, Lease, Log
-from tests.simulation.decision_scenario import POLICIES, SEAL, SIGNER, denied_by, policy_denying, signer
+from tests.simulation.decision_scenario import SEAL, SIGNER, denied_by, policy_denying, signer
+
+POLICIES = Policies(SIGNER, SEAL, "main")
 
 
 def entered(book, policy, saved_at, now=None, seal=SEAL):
     file = PolicyFile(policy, saved_at, max(saved_at, book.arrived_at) if now is None else now)
-    return Policies(SIGNER, seal).enter(book, file, secrets.token_hex(8))
+    return Policies(SIGNER, seal, "main").enter(book, file, secrets.token_hex(8))
 
 
 def edited(book, *denied, saved_at=0, seal=SEAL):
@@ -40,10 +42,10 @@ def test_a_standby_keeps_its_stricter_file_but_does_not_undo_a_relaxing():
     assert denied_once_caught_up(standby, ["ward"], main) == {"ward"}
 
 
-def test_a_copy_of_the_first_policy_file_is_no_new_decision_but_the_same_words_written_anew_are():
+def test_a_new_machines_bar_binds_the_others_whatever_its_date():
     main = edited(edited(Book(), "ward", saved_at=1))
-    assert denied_once_caught_up(main, (), edited(Book(), "ward", saved_at=1)) == set()
-    assert denied_once_caught_up(main, (), edited(Book(), "ward", saved_at=2)) == {"ward"}
+    for saved_at in (1, 2):
+        assert denied_once_caught_up(main, (), edited(Book(), "ward", saved_at=saved_at)) == {"ward"}
 
 
 def test_a_machine_with_a_secret_of_its_own_ends_no_other_policy():
@@ -87,7 +89,7 @@ def test_a_policy_file_that_is_put_back_beside_the_present_book_undoes_no_restri
         book = edited(book, saved_at=1)
         assert denied_once_caught_up(book, ()) == {"ward"}
         book = edited(book, "ward", saved_at=2)
-    assert denied_once_caught_up(edited(book, saved_at=3), ()) == set()
+    assert denied_once_caught_up(edited(book, saved_at=3), ()) == {"ward"}
 
 
 def test_a_standby_that_cannot_check_an_earlier_authoritys_rejoining_does_not_withdraw_anew():
@@ -104,7 +106,7 @@ def test_a_standby_that_cannot_check_an_earlier_authoritys_rejoining_does_not_wi
 def test_a_file_that_needs_no_cut_is_not_entered_again():
     own = Policy(approval=Approval(budget=4))
     standby = entered(Book(), own, 2)
-    book = POLICIES.adopt(entered(Book(), own, 1).learn(SIGNER, standby.entries), own)
+    book = POLICIES.note(entered(Book(), own, 1).learn(SIGNER, standby.entries), own)
     assert entered(book, own, 1) == book
 
 

@@ -11,12 +11,21 @@ import pytest
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
-from fedeffect.site.access.lifting import lifted
-from fedeffect.site.access.policy import Approval, ColumnRules, OmopRules, Policy, PolicyError, Release
+from fedeffect.site.access.policy import (
+    POLICY_TEMPLATE,
+    Approval,
+    ColumnRules,
+    OmopRules,
+    Policy,
+    PolicyError,
+    Release,
+)
+from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire.decisions import Exchanged
 from tests.simulation.decision_scenario import denied_by
+from tests.site.decisions.test_book import POLICIES, entered
 
 TYPO = '[columns]\nany = ["*"]\nnever = "hiv"\n'
 
@@ -48,7 +57,7 @@ class Machine:
         """The columns that it bars."""
         for other in others:
             self.store.learn(Exchanged(entries=other.store.read().entries))
-        self.store.adopt_policies()
+        self.store.note_policies()
         return denied_by(self.store.policy())
 
 
@@ -65,6 +74,7 @@ def test_a_stricter_file_binds_the_standby_each_time_that_it_is_put_back(machine
     standby.saves(barring())
     for _ in range(3):
         main.saves(barring())
+        main.store.accept_policy()
         assert standby.answers_after(main) == set()
         main.gets_back(strict)
         assert standby.answers_after(main) == {"hiv"}
@@ -97,12 +107,94 @@ def test_a_file_that_is_put_back_lifts_no_bar_however_either_is_dated(machines, 
 
 
 @pytest.mark.parametrize("bar_ahead", [-1, 0, 1])
-def test_an_edit_back_to_the_earlier_words_lifts_the_bar(machines, bar_ahead):
+@pytest.mark.parametrize("edits", [(), ("ward",)])
+def test_an_old_file_with_a_new_date_lifts_no_bar_until_it_is_accepted(machines, edits, bar_ahead):
     main, _ = machines
     main.saves(barring())
     main.saves(barring("hiv"), bar_ahead)
+    main.saves(barring(*edits))
+    assert main.answers_after() == {"hiv", *edits}
+    main.store.accept_policy()
+    assert main.answers_after() == {*edits}
+
+
+def test_nor_does_it_under_a_new_secret(machines):
+    main, _ = machines
     main.saves(barring())
-    assert main.answers_after() == set()
+    main.saves(barring("hiv"))
+    main.home.secret_file.unlink()
+    main.store.enter_policy()
+    main.saves(barring())
+    assert main.answers_after() == {"hiv"}
+
+
+def test_nor_a_bar_that_no_list_needed_yet(machines):
+    main, _ = machines
+    for text in (first := '[columns]\nany = ["age"]\n', first + 'never = ["hiv"]', first, barring()):
+        main.saves(text)
+    assert "hiv" in main.answers_after()
+
+
+def test_nor_does_a_draft_that_has_its_date_though_no_node_has_read_it(machines):
+    main, _ = machines
+    main.saves(barring("hiv"))
+    main.saves(barring(), hours_ahead=-1)
+    main.saves(barring("ward"))
+    assert main.answers_after() == {"hiv", "ward"}
+
+
+def test_what_a_hospital_has_never_taken_away_needs_only_an_edit(machines):
+    main, _ = machines
+    for text in (POLICY_TEMPLATE, '[columns]\nany = ["age"]', barring("hiv") + "[approval]\nbudget = 9"):
+        main.saves(text)
+        assert main.store.policy() == main.home.policy()
+
+
+def test_a_standby_that_is_started_as_it_was_enrolled_takes_nothing_away(machines):
+    main, standby = machines
+    main.saves(barring("hiv"))
+    for text in (POLICY_TEMPLATE, barring("hiv")):
+        standby.saves(text)
+        assert main.answers_after(standby) == {"hiv"}
+    assert standby.answers_after(main) == {"hiv"}
+
+
+@pytest.mark.parametrize("copied", [["policy.toml"], ["policy.toml", "decisions.json"]])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_bar_that_both_files_have_holds_on_the_machine_whose_file_drops_it(machines, copied, order):
+    main, standby = machines
+    main.saves(barring("hiv"))
+    for name in copied:
+        shutil.copy2(main.home.path / name, standby.home.path)
+    standby.store.enter_policy()
+    first, second = machines[::order]
+    first.answers_after(second)
+    first.saves(barring())
+    assert first.answers_after() == second.answers_after(first) == {"hiv"}
+    second.saves(barring())
+    second.store.accept_policy()
+    assert first.answers_after(second) == second.answers_after() == set()
+
+
+def test_a_copy_of_a_home_does_not_end_the_mistake_of_the_original(machines):
+    main, standby = machines
+    main.saves(barring())
+    main.saves(TYPO)
+    shutil.copy2(main.home.decisions_file, standby.home.path)
+    standby.saves(barring())
+    standby.store.claim_mistakes()
+    standby.store.enter_policy()
+    with pytest.raises(PolicyError, match="could not read"):
+        standby.answers_after()
+
+
+def test_a_mended_file_can_be_accepted_before_any_node_has_read_it(machines):
+    main, _ = machines
+    for text in (barring(), barring("hiv"), TYPO):
+        main.saves(text)
+    main.file.write_text(barring("ward"))
+    main.store.accept_policy()
+    assert main.answers_after() == {"ward"}
 
 
 def test_a_new_policy_from_a_machine_whose_clock_is_ahead_lifts_a_bar(machines):
@@ -112,15 +204,16 @@ def test_a_new_policy_from_a_machine_whose_clock_is_ahead_lifts_a_bar(machines):
     assert main.answers_after() == set()
 
 
-def test_an_edit_lifts_the_bars_that_its_file_showed_and_leaves_the_rest_to_their_machine(machines):
+def test_an_edit_leaves_the_bars_of_another_file_to_its_machine(machines):
     main, standby = machines
     standby.saves(barring("ward"))
     main.saves(barring("ward", "hiv"))
     assert standby.answers_after(main) == {"ward", "hiv"}
     standby.saves(barring())
-    assert standby.answers_after() == {"hiv"}
+    assert standby.answers_after() == {"ward", "hiv"}
     main.store.learn(Exchanged(entries=standby.store.read().entries))
     main.saves(barring())
+    main.store.accept_policy()
     assert standby.answers_after(main) == set()
 
 
@@ -152,7 +245,7 @@ def test_closing_every_column_for_a_while_lifts_no_bar_that_the_file_lacked(mach
     standby.answers_after(main)
     standby.saves(barring("*"))
     standby.saves(barring())
-    assert standby.answers_after() == {"hiv"}
+    assert standby.answers_after() == {"hiv", "ward", "postcode"}
 
 
 @pytest.mark.parametrize("meanwhile", [barring("*"), '[columns]\nany = ["age"]'])
@@ -162,7 +255,7 @@ def test_an_edit_lifts_no_bar_that_another_machine_added_while_the_file_allowed_
     standby.saves(barring("hiv"))
     main.answers_after(standby)
     main.saves(barring())
-    assert main.answers_after() == {"hiv"}
+    assert "hiv" in main.answers_after()
 
 
 @pytest.mark.parametrize("remedy", ["mend", "resume"])
@@ -183,7 +276,7 @@ def test_a_mistyped_policy_stops_every_machine_until_it_is_mended_or_a_person_re
         main.saves(barring("hiv"))
     else:
         standby.store.end_mistakes()
-    assert standby.answers_after(main) == ({"hiv"} if remedy == "mend" else {"postcode"})
+    assert standby.answers_after(main) == {"ward", "postcode"} | ({"hiv"} if remedy == "mend" else set())
 
 
 def test_a_bar_that_only_the_log_holds_outlasts_a_new_secret(machines):
@@ -195,18 +288,18 @@ def test_a_bar_that_only_the_log_holds_outlasts_a_new_secret(machines):
     standby.store.enter_policy()
     assert standby.answers_after() == {"ward", "hiv"}
     standby.saves(barring())
-    assert standby.answers_after() == {"hiv"}
+    assert standby.answers_after() == {"ward", "hiv"}
 
 
-@pytest.mark.parametrize(("hours_ahead", "barred"), [(-1, {"hiv"}), (0, set())])
-def test_a_file_that_is_put_back_during_an_upgrade_is_told_from_an_edit(machines, hours_ahead, barred):
+@pytest.mark.parametrize("hours_ahead", [-1, 0])
+def test_a_file_that_is_put_back_during_an_upgrade_lifts_no_bar(machines, hours_ahead):
     main, _ = machines
     main.saves(barring())
     main.saves(barring("hiv"))
     book = json.loads(main.home.decisions_file.read_text())
     main.home.decisions_file.write_text(json.dumps({k: book[k] for k in ("entries", "policy", "applied")}))
     main.saves(barring(), hours_ahead)
-    assert main.answers_after() == barred
+    assert main.answers_after() == {"hiv"}
 
 
 def any_policy(draw):
@@ -222,11 +315,10 @@ def any_policy(draw):
     )
 
 
-def test_an_edit_lifts_all_of_a_policy_that_it_showed_and_nothing_that_it_did_not():
+def test_no_earlier_file_lifts_any_restriction_of_the_last():
     draw = random.Random(0)
-    for _ in range(500):
-        policy, edited = any_policy(draw), any_policy(draw)
-        remainder = lifted(policy, [policy], edited)
-        assert edited.is_within(remainder) or remainder.columns.never == policy.columns.never == ("b",)
-        unchanged = lifted(policy, [edited], edited)
-        assert unchanged.is_within(policy) and policy.is_within(unchanged)
+    for _ in range(200):
+        book, files = Book(), [any_policy(draw) for _ in range(3)]
+        for at, file in enumerate([*files, old := draw.choice(files)]):
+            book = entered(book, file, at)
+        assert POLICIES.in_force(book, old).is_within(files[-1])

@@ -21,10 +21,12 @@ class Book:
     """The ids of the entries that came without the hospital's signature."""
     policy: str = ""
     """The fingerprint of the policy file, as it was when last entered."""
+    place: str = ""
+    """Where it was entered."""
+    arrived_at: int = 0
+    """When that file had got there."""
     applied: tuple[str, ...] = ()
-    """The names of the policies that an edit of the file may change, and of any mistake that it has."""
-    looser: tuple[tuple[str, bytes], ...] = ()
-    """Each of those names, with each version of the file that allowed more than that policy does."""
+    """The names of the policies that were entered there, and of any mistake that its file has."""
     answering: str = ""
     """The place of the machine that had the lease, as of the last exchange."""
     stands_by: bool = False
@@ -35,11 +37,8 @@ class Book:
     withdrawal that the network never heard of."""
     root: str = ""
     """The authority's certificate, against which the entries were last checked."""
-    narrowed: tuple[str, bytes] | None = None
-    """The secret's key, and the policy in force if the file allows more. A new secret cannot read the log."""
-    written_at: int = 0
-    arrived_at: int = 0
-    """These two are those of the `PolicyFile` that was last seen."""
+    in_force: tuple[str, bytes] | None = None
+    """The secret's key, and the policy in force. A new secret cannot read the log."""
 
     @cached_property
     def log(self) -> Log:

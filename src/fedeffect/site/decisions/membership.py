@@ -46,7 +46,7 @@ class Membership:
         self._turn = asyncio.Lock()
         self._book = self.store.read()
         self._has_claimed = False
-        self._compared: tuple[Book, Standing] | None = None
+        self._compared: Book | None = None
         self._policies: tuple[Policy, Policy] | None = None
         with suppress(OSError, msgspec.DecodeError):
             self.machine.registered = msgspec.json.decode(home.registered_file.read_bytes(), type=Size)
@@ -89,15 +89,12 @@ class Membership:
             self._book = self.store.read()
             self._home.exchange_begun_file.unlink(missing_ok=True)
         with suppress(PolicyError):
-            if self._compared != (state := (self._book, self.standing)):
+            if self._compared != (book := self._book):
                 await asyncio.to_thread(self._compare_policies)
-                self._compared = state
+                self._compared = book
 
     def _compare_policies(self) -> None:
-        if self.standing == "answering":
-            self.store.adopt_policies()
-        else:
-            self.store.note_policies()
+        self.store.note_policies()
         own, in_force = self._home.policy(), self.store.coming_policy()
         if own != in_force and (own, in_force) != self._policies:
             self._events.log("policy_restored", file=str(self._home.policy_file), cause=NARROWED)

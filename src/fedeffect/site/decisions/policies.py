@@ -1,16 +1,17 @@
 """Which policy is in force, and what a change to a machine's `policy.toml` does to the log.
 
-In force is what the file and every standing policy all allow. Each change to the file is entered under a new
-name, so no restriction depends on how it got there. Only an edit ends any, and only those that the file
-showed: to lift any other, a person must accept the file. journal/policy-in-force.md has the reasons.
+In force is what the file and every standing policy all allow. Each change to the file is a new entry, which
+may end only that machine's own. Nothing tells an edit from an old file that was put back, so no file gives
+back what the hospital once allowed and then took away: a person must accept it. journal/policy-in-force.md
+has the reasons.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 import msgspec
 
-from fedeffect.site.access.lifting import lifted
-from fedeffect.site.access.policy import Policy, PolicyError
+from fedeffect.site.access.policy import POLICY_TEMPLATE, Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer, shared
 from fedeffect.study.model import IDENTIFIER
@@ -22,8 +23,7 @@ NARROWED = (
 )
 
 _MISTAKE = "mistake/"
-_REMAINDER = "~"
-"""What an edit leaves of a policy has that policy's name, then this, then a nonce."""
+_AS_ENROLLED = msgspec.toml.decode(POLICY_TEMPLATE, type=Policy)
 
 
 @dataclass(frozen=True)
@@ -39,43 +39,39 @@ class PolicyFile:
 class Policies:
     signer: Signer
     seal: Seal
+    place: str
 
     def in_force(self, book: Book, own: Policy) -> Policy:
         _require_no_mistake(book)
         return self._narrow(book, own)
 
-    def _narrow(self, book: Book, own: Policy) -> Policy:
-        for _, policy in self._standing(book):
-            own = own.within(policy)
-        return own
-
     def has_entered(self, book: Book, own: Policy) -> bool:
-        return book.policy == self.seal.fingerprint(own)
+        """The file that enrolling wrote is nobody's decision, so it needs no entry."""
+        return book.policy == self.seal.fingerprint(own) if book.policy else shared(own) == _AS_ENROLLED
 
     def enter(self, book: Book, file: PolicyFile, nonce: str) -> Book:
+        shares_entry = book.place != self.place and self._is_shown(book, file.policy)
+        book = self._here(book)
         if mended := _own_mistakes(book):
             book = self._add(book, Decision(kind="return", name=f"mended/{nonce}", ends=mended))
-        if book.narrowed and book.narrowed[0] != self.seal.key:
-            book = self._add(
-                book, self._entry(_unpacked(book.narrowed[1]), f"policy/{self.seal.key}/{nonce}")
-            )
-        if not self.has_entered(book, file.policy):
-            book, ends = self._lift(book, file.policy, nonce) if self._is_edit(book, file) else (book, ())
-            return self._enter(book, file, nonce, ends)
-        if file.written_at == book.written_at:
-            return book
-        return replace(book, written_at=file.written_at, arrived_at=file.arrived_at)
+        if book.in_force and book.in_force[0] != self.seal.key:
+            before = msgspec.msgpack.decode(book.in_force[1], type=Policy)
+            book = replace(self._add(book, self._entry(before, f"kept-{nonce}")), in_force=None)
+        if not self.has_entered(book, file.policy) or (book.policy and shares_entry):
+            return self._enter(book, file, nonce, self._replaced(book, file))
+        return book if book.arrived_at == file.arrived_at else replace(book, arrived_at=file.arrived_at)
 
-    def enter_mistake(self, book: Book, place: str, nonce: str) -> Book:
+    def enter_mistake(self, book: Book, nonce: str) -> Book:
         """A file that cannot be read may hold any restriction."""
-        if _own_mistakes(book):
+        if _own_mistakes(book := self._here(book)):
             return book
-        entry = Decision(kind="policy", name=f"{_MISTAKE}{place}/{nonce}")
-        return replace(self._add(book, entry), applied=(*book.applied, entry.name))
+        entry = Decision(kind="policy", name=f"{_MISTAKE}{self.place}/{nonce}")
+        return replace(self._add(book, entry), applied=(*book.applied, entry.name), place=self.place)
 
-    def claim_mistakes(self, book: Book, place: str) -> Book:
+    def claim_mistakes(self, book: Book) -> Book:
         """Takes for its own those that were made here, which a disk that was put back has forgotten."""
-        own = {name for name in _mistakes(book) if name.startswith(f"{_MISTAKE}{place}/")}
+        book = self._here(book)
+        own = {name for name in _mistakes(book) if name.startswith(f"{_MISTAKE}{self.place}/")}
         return replace(book, applied=(*book.applied, *sorted(own.difference(book.applied))))
 
     def end_mistakes(self, book: Book, nonce: str) -> Book:
@@ -84,80 +80,55 @@ class Policies:
 
     def accept(self, book: Book, file: PolicyFile, nonce: str) -> Book:
         """A person says that this file is the hospital's whole policy."""
-        _require_no_mistake(book)
-        return self._enter(book, file, nonce, names(entry for entry, _ in self._standing(book)))
-
-    def adopt(self, book: Book, own: Policy) -> Book:
-        """Lets later edits here change the policies of other machines too, as befits the one that answers.
-
-        A file that allows less than such a policy may hide its restrictions, and so does not adopt it.
-        """
-        origins = {_origin(entry) for entry, policy in self._standing(book) if not _hides(own, policy)}
-        return self._compare(book, own, origins) if self.has_entered(book, own) else book
+        _require_no_mistake(book := self.enter(book, file, nonce))
+        standing = self._opened(book.log.standing("policy"))
+        return self._enter(book, file, f"accepted-{nonce}", tuple(sorted(dict(standing))))
 
     def note(self, book: Book, own: Policy) -> Book:
-        """Keeps the policy in force, and adopts none."""
-        return self._compare(book, own, set()) if self.has_entered(book, own) else book
+        """Keeps the policy in force where a new secret can read it."""
+        if book.policy != self.seal.fingerprint(own):
+            return book
+        return replace(book, in_force=(self.seal.key, msgspec.msgpack.encode(self._narrow(book, own))))
 
-    def _is_edit(self, book: Book, file: PolicyFile) -> bool:
-        """Whether it is shown to have been written while the last file lay here, and so not put back."""
-        entries = [entry for entry in book.entries if entry.key == self.seal.key]
-        if file.written_at > file.arrived_at:  # which no true date is
-            return all(self.seal.opened(entry) != shared(file.policy) for entry in entries)
-        was_entered = any(entry.name.endswith(self._mark(file, entry.ends)) for entry in entries)
-        return file.written_at >= book.arrived_at and not was_entered
+    def _narrow(self, book: Book, own: Policy) -> Policy:
+        for _, policy in self._opened(book.log.standing("policy")):
+            own = own.within(policy)
+        return own
 
-    def _mark(self, file: PolicyFile, ends: tuple[str, ...]) -> str:
-        return self.seal.fingerprint(file.policy, file.written_at, ends)
+    def _is_shown(self, book: Book, own: Policy) -> bool:
+        """Whether a policy that stands has all its restrictions, so that entering it revives none."""
+        return any(policy.is_within(own) for _, policy in self._opened(book.log.standing("policy")))
 
-    def _lift(self, book: Book, edited: Policy, nonce: str) -> tuple[Book, tuple[str, ...]]:
-        """Replaces the policies that an edit lifts in part, and names those that it ends whole."""
-        ended: list[Decision] = []
-        for entry, policy in self._standing(book):
-            if (origin := _origin(entry)) not in book.applied:
-                continue
-            looser = [_unpacked(packed) for name, packed in book.looser if name == origin]
-            if not looser or _are_alike(policy, edited):
-                ended.append(entry)
-            elif not (remainder := lifted(policy, looser, edited)).is_within(policy):
-                name = f"{origin}{_REMAINDER}{nonce}{book.log.next_number}"
-                book = self._add(book, self._entry(remainder, name, (entry.name,)))
-        return book, names(ended)
+    def _here(self, book: Book) -> Book:
+        """A copy of a home leaves the original its entries. Release 0.5.0 noted no place."""
+        if book.place in ("", self.place):
+            return book
+        return replace(book, place=self.place, applied=())
+
+    def _replaced(self, book: Book, file: PolicyFile) -> tuple[str, ...]:
+        """This machine's policies, but for those that the file may loosen just by being an old one."""
+        earlier = {policy for _, policy in self._opened(book.log.entries.values())}
+        if file.written_at < book.arrived_at:
+            earlier.add(file.policy)  # though no node has read it
+        standing = self._opened(book.log.standing("policy"))
+        kept = {
+            name for name, policy in standing if any(_gives_back(file.policy, old, policy) for old in earlier)
+        }
+        return tuple(sorted({name for name, _ in standing if name in book.applied} - kept))
 
     def _enter(self, book: Book, file: PolicyFile, nonce: str, ends: tuple[str, ...]) -> Book:
-        """Copies of the hospital's first file, each new to its machine, give entries of one name."""
-        name = f"policy/{self.seal.key}/{nonce if book.policy else ''}{self._mark(file, ends)}"
-        book = replace(
-            self._add(book, self._entry(file.policy, name, ends)),
-            policy=self.seal.fingerprint(file.policy),
-            written_at=file.written_at,
-            arrived_at=file.arrived_at,
-        )
-        return self._compare(book, file.policy, {name})
+        book = self._add(book, entry := self._entry(file.policy, nonce, ends))
+        own = names(each for each in book.log.standing("policy") if each.name in (*book.applied, entry.name))
+        fingerprint = self.seal.fingerprint(file.policy)
+        book = replace(book, place=self.place, policy=fingerprint, applied=own, arrived_at=file.arrived_at)
+        return self.note(book, file.policy)
 
-    def _compare(self, book: Book, own: Policy, origins: set[str]) -> Book:
-        """Applies these too, and notes each applied policy that the file does not show in full."""
-        applied, looser = {*_own_mistakes(book)}, set()
-        for entry, policy in self._standing(book):
-            if (origin := _origin(entry)) in origins or origin in book.applied:
-                applied.add(origin)
-                if not _are_alike(own, policy):
-                    looser |= {each for each in book.looser if each[0] == origin}
-                if not own.is_within(policy):
-                    looser.add((origin, msgspec.msgpack.encode(own)))
-        kept = self._narrow(book, own)
-        narrowed = (self.seal.key, msgspec.msgpack.encode(kept)) if kept != own else None
-        return replace(book, applied=tuple(sorted(applied)), looser=tuple(sorted(looser)), narrowed=narrowed)
+    def _opened(self, entries: Iterable[Decision]) -> list[tuple[str, Policy]]:
+        own = (entry for entry in entries if entry.key == self.seal.key)
+        return [(entry.name, policy) for entry in own if (policy := self.seal.opened(entry))]
 
-    def _standing(self, book: Book) -> list[tuple[Decision, Policy]]:
-        """A remainder ends with its policy, if a machine that had not heard of it has ended that whole."""
-        enders = (each for id, each in book.log.entries.items() if id not in book.unproved)
-        ended = {name for each in enders if _REMAINDER not in each.name and each.key for name in each.ends}
-        standing = (entry for entry in book.log.standing("policy") if _origin(entry) not in ended)
-        own = (entry for entry in standing if entry.key == self.seal.key)
-        return [(entry, policy) for entry in own if (policy := self.seal.opened(entry))]
-
-    def _entry(self, policy: Policy, name: str, ends: tuple[str, ...] = ()) -> Decision:
+    def _entry(self, policy: Policy, nonce: str, ends: tuple[str, ...] = ()) -> Decision:
+        name = f"policy/{self.seal.key}/{nonce}"
         content = self.seal.sealed(policy, name)
         return Decision(kind="policy", name=name, ends=ends, key=self.seal.key, content=content)
 
@@ -166,8 +137,10 @@ class Policies:
         return book.learn(self.signer, [self.signer.signed(numbered)])
 
 
-def _origin(entry: Decision) -> str:
-    return entry.name.partition(_REMAINDER)[0]
+def _gives_back(file: Policy, earlier: Policy, policy: Policy) -> bool:
+    """Whether the policy has a restriction that both others lack. A bar counts though no list needs it."""
+    bars = {*policy.columns.never} - {*file.columns.never, *earlier.columns.never, IDENTIFIER}
+    return bool(bars) or not file.within(earlier).is_within(policy)
 
 
 def _mistakes(book: Book) -> tuple[str, ...]:
@@ -184,16 +157,3 @@ def _require_no_mistake(book: Book) -> None:
 
 def _own_mistakes(book: Book) -> tuple[str, ...]:
     return tuple(name for name in _mistakes(book) if name in book.applied)
-
-
-def _hides(own: Policy, other: Policy) -> bool:
-    unnamed = {*other.columns.never} - {*own.columns.never, IDENTIFIER}
-    return not (other.is_within(own) and all(map(own.columns.roles, unnamed)))
-
-
-def _are_alike(one: Policy, other: Policy) -> bool:
-    return one.is_within(other) and other.is_within(one)
-
-
-def _unpacked(packed: bytes) -> Policy:
-    return msgspec.msgpack.decode(packed, type=Policy)

@@ -111,7 +111,7 @@ class BookStore:
         self._change(lambda book: self._policies.accept(book, self._policy_file(), secrets.token_hex(8)))
 
     def claim_mistakes(self) -> None:
-        self._change(lambda book: self._policies.claim_mistakes(book, self.place()))
+        self._change(lambda book: self._policies.claim_mistakes(book))
 
     def end_mistakes(self) -> None:
         self._change(lambda book: self._policies.end_mistakes(book, secrets.token_hex(8)))
@@ -123,9 +123,6 @@ class BookStore:
 
     def note_policies(self) -> None:
         self._change(lambda book: self._policies.note(book, self._home.policy()))
-
-    def adopt_policies(self) -> None:
-        self._change(lambda book: self._policies.adopt(book, self._home.policy()))
 
     def policy(self) -> Policy:
         """The policy in force."""
@@ -146,10 +143,7 @@ class BookStore:
     def _with_file(self, book: Book) -> Book:
         """A file that is being saved or copied is no decision, so a change counts once it has lain still."""
         file, nonce = self._readable_file(), secrets.token_hex(8)
-        if file:
-            later = self._policies.enter(book, file, nonce)
-        else:
-            later = self._policies.enter_mistake(book, self.place(), nonce)
+        later = self._policies.enter(book, file, nonce) if file else self._policies.enter_mistake(book, nonce)
         if later is book:
             return book
         time.sleep(_COPYING_S if file and file.policy != Policy() else SAVING_S)
@@ -166,7 +160,7 @@ class BookStore:
 
     @property
     def _policies(self) -> Policies:
-        return Policies(self._signer, self._seal())
+        return Policies(self._signer, self._seal(), self.place())
 
     def _seal(self) -> Seal:
         return Seal(self._home.pin_secret())
