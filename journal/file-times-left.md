@@ -1,6 +1,6 @@
 # The file times that are still read for decisions and membership
 
-Every read of a file's time in the source was listed. Besides [the policy's](policy-in-force.md#one-use-of-a-files-times-remains), three bear on decisions or membership.
+Every read of a file's time in the source was listed. Besides [the policy's](policy-in-force.md#why-a-person-must-confirm), three bear on decisions or membership.
 
 | Where | What it does | If the time is wrong |
 |---|---|---|
