@@ -13,7 +13,7 @@ from fedeffect.local.inprocess import run_study
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of, with_header
-from fedeffect.messages.score.plan import LEAST_NOISE, MEANS
+from fedeffect.messages.score.plan import LEAST_NOISE, Swing
 from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.summaries import sealed_layout, unsealed_layout
 from fedeffect.planning.rehearsed import rehearsed
@@ -171,7 +171,7 @@ def test_a_small_site_that_does_not_seal_has_the_same_sums_as_the_network(limit)
     plan = structs.replace(plan, populations=tuple(many), repeats=structs.replace(plan.repeats, swings=UNSET))
     layout = rehearsal_layout(plan)
     sums = {each.name: np.zeros(each.shape) for each in layout.parts}
-    sums["swings 0.0"][MEANS, 0, 0] = 4 * limit**4
+    sums["swings 0.0"][Swing.MEANS, 0, 0] = 4 * limit**4
     total = layout.read(layout.pack([100, 100], sums), ("site",), 11, 0.0)
     plan = rehearsed(plan, Counted(layout, [total]), is_whole=True)
     request = with_header(request, structs.replace(header_of(request), totals=plan))

@@ -7,7 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, total
-from fedeffect.messages.score.plan import EFFECTS, MEANS, ROWS, Measure, ScorePlan
+from fedeffect.messages.score.plan import Measure, ScorePlan, Swing
 from fedeffect.messages.score.swings import RUNGS
 from fedeffect.planning.score_plan import Counted, tidy
 
@@ -28,7 +28,7 @@ def rehearsed(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan
     assert plan.repeats
     measures = plan.measures()
     limits = [_limits(each, counted) for each in measures]
-    repeats = replace(plan.repeats, most_rows=_most_rows(plan.headline, float(limits[0][ROWS, 0])))
+    repeats = replace(plan.repeats, most_rows=_most_rows(plan.headline, float(limits[0][Swing.ROWS, 0])))
     if not repeats.effects:
         repeats = replace(repeats, effects=tidy([_effect(each, counted) for each in measures]))
         if is_whole and any(map(_is_large, measures, repeats.effects or (), limits)):
@@ -43,8 +43,8 @@ def rehearsed(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan
 
 def _cancels(measure: Measure) -> bool:
     """Whether the arms' difference needs far less noise than the two arms would give it."""
-    apart = math.sqrt(total(np.square(measure.swings[MEANS])))
-    return measure.has_model and bool(apart > _WORTH_SENDING * measure.swings[EFFECTS, 0])
+    apart = math.sqrt(total(np.square(measure.swings[Swing.MEANS])))
+    return measure.has_model and bool(apart > _WORTH_SENDING * measure.swings[Swing.EFFECTS, 0])
 
 
 def _limits(measure: Measure, counted: Counted) -> Floats:
@@ -54,10 +54,10 @@ def _limits(measure: Measure, counted: Counted) -> Floats:
     is_reached = np.ones(counts.shape, bool)
     is_reached[..., 1:] = np.logical_and.accumulate(counts >= sure, axis=-1)[..., :-1]
     limits: Floats = (RUNGS * np.sqrt(np.sqrt(counts.clip(0.0) * is_reached / _FEW))).max(axis=-1)
-    limits[ROWS:] = limits[ROWS:, :1]
+    limits[Swing.ROWS :] = limits[Swing.ROWS :, :1]
     limits = limits.clip(1.0)
-    limits[ROWS] *= np.minimum(limits[ROWS], _MARGIN)
-    outcomes = [MEANS, EFFECTS]
+    limits[Swing.ROWS] *= np.minimum(limits[Swing.ROWS], _MARGIN)
+    outcomes = [Swing.MEANS, Swing.EFFECTS]
     limits[outcomes] *= np.minimum(limits[outcomes], _MODELLED_MARGIN if measure.has_model else _MARGIN)
     return limits
 
@@ -65,7 +65,8 @@ def _limits(measure: Measure, counted: Counted) -> Floats:
 def _most_rows(headline: Measure, limit: float) -> float:
     """The Census sees only what a dozen patients share, so counts may need more room than it gave."""
     needed = limit / _MARGIN
-    return tidy([max(headline.plan.most_rows, headline.least_swings[ROWS, 0] * needed * (needed > 1))])[0]
+    rows = headline.least_swings[Swing.ROWS, 0] * needed * (needed > 1)
+    return tidy([max(headline.plan.most_rows, rows)])[0]
 
 
 def _effect(measure: Measure, counted: Counted) -> float:
@@ -83,4 +84,4 @@ def _effect(measure: Measure, counted: Counted) -> float:
 def _is_large(measure: Measure, effect: float, limits: Floats) -> bool:
     """Whether to centre on it changes much of a frequent patient's swing."""
     most = limits * measure.least_swings
-    return bool(abs(effect) * most[ROWS, 0] > most[EFFECTS, 0] / 2)
+    return bool(abs(effect) * most[Swing.ROWS, 0] > most[Swing.EFFECTS, 0] / 2)

@@ -7,6 +7,7 @@ journal/summary-format.md has the reasons for the constants.
 
 import math
 from dataclasses import dataclass
+from enum import IntEnum
 from functools import lru_cache
 from typing import Annotated, NamedTuple
 
@@ -30,11 +31,6 @@ _HEADROOM = 1.2
 _USUAL_REACH = 5.0  # of a normal outcome's default bounds
 _MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limit
 
-SWINGS = 7
-WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(SWINGS)
-"""The kinds of sum that have limits of their own, where some patients have many rows. Each arm has its
-weights, its centred outcomes or scores, its centred events, and its events of either kind. The others
-are of both arms: rows, their centred effects, and the same in the regression on the traits."""
 _UNLIMITED = 1024.0  # times the least limit, in a rehearsal
 
 LEAST_UNEXPLAINED = 0.05
@@ -61,6 +57,14 @@ def by_course_interval(by_fine_interval: Floats) -> Floats:
     """Added up along the last axis."""
     pieces = np.split(by_fine_interval, np.searchsorted(FINE_EDGES, COURSE_EDGES[1:-1]), axis=-1)
     return np.stack([total(each) for each in pieces], axis=-1)
+
+
+class Swing(IntEnum):
+    """The kinds of sum that have limits of their own, where some patients have many rows. Each arm has its
+    weights, its centred outcomes or scores, its centred events, and its events of either kind. The others
+    are of both arms: rows, their centred effects, and the same in the regression on the traits."""
+
+    WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(7)
 
 
 class Repeats(Struct, frozen=True):
@@ -156,7 +160,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     def __post_init__(self) -> None:
         measures = len(self.populations) + len(self.outcomes) - 1
         repeats = self.repeats or Repeats()
-        if repeats.swings and [*map(len, repeats.swings)] != [2 * SWINGS] * measures:
+        if repeats.swings and [*map(len, repeats.swings)] != [2 * len(Swing)] * measures:
             raise ValueError("Every measure must have its swings.")
         if repeats.effects and len(repeats.effects) != measures:
             raise ValueError("Every measure must have its effect.")
@@ -181,7 +185,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
 
     def for_single_rows(self) -> "ScorePlan":
         """A site's own plan, with the same sums but the least limits, if its patients have one row each."""
-        repeats = replace(self.repeats or Repeats(), has_more=True, swings=((1.0,) * 2 * SWINGS,))
+        repeats = replace(self.repeats or Repeats(), has_more=True, swings=((1.0,) * 2 * len(Swing),))
         return replace(
             self, rows_each=1.0, repeats=replace(repeats, most_rows=FURTHEST * COUNT_NOISE * self.rows_hidden)
         )
@@ -190,9 +194,9 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         """A limit grows as the fourth root of the number of patients who are near it."""
         whole, part = self.headline, alone.headline
         share = min(math.fsum(part.whom.rows) / math.fsum(whole.whom.rows), 1.0)
-        heavier = np.tile(part.usual_weight / whole.usual_weight, (SWINGS, 1))
-        heavier[[EFFECTS, PULL]] = part.usual_weight.max() / whole.usual_weight.max()
-        heavier[ROWS] = 1.0
+        heavier = np.tile(part.usual_weight / whole.usual_weight, (len(Swing), 1))
+        heavier[[Swing.EFFECTS, Swing.PULL]] = part.usual_weight.max() / whole.usual_weight.max()
+        heavier[Swing.ROWS] = 1.0
         swings = whole.swings * heavier * math.sqrt(math.sqrt(share)) / part.least_swings
         its = tuple(swings.clip(1.0, part.room_for_rows).ravel().tolist())
         repeats = replace(alone.repeats or Repeats(), effects=(whole.usual_effect,), swings=(its,))
@@ -387,7 +391,7 @@ class Measure:
     def noise(self) -> Floats:
         """The standard deviation of the noise on each arm's weighted sums, but for those of `noise_on`."""
         if self.has_swings:
-            return self.noise_on(WEIGHTS)
+            return self.noise_on(Swing.WEIGHTS)
         return self._noise_for(self.what.reach, self.unexplained)
 
     @cached_property
@@ -446,9 +450,9 @@ class Measure:
         """That on a gap between two estimates of the effect."""
         if not self.has_swings:
             return float(self.noise.max()) / 2
-        return float(self.swings[[MEANS, EFFECTS]].max(axis=1).min()) / FURTHEST / 2
+        return float(self.swings[[Swing.MEANS, Swing.EFFECTS]].max(axis=1).min()) / FURTHEST / 2
 
-    def noise_on(self, kind: int) -> Floats:
+    def noise_on(self, kind: Swing) -> Floats:
         return floats(self.swings[kind] / FURTHEST) if self.has_swings else self.noise
 
     @property
@@ -460,7 +464,7 @@ class Measure:
     def score_noise(self) -> Floats:
         """That on its doubly robust scores, whose sampling error grows with the weights for censoring."""
         if self.has_swings:
-            return self.noise_on(MEANS)
+            return self.noise_on(Swing.MEANS)
         if self.plan.is_own or self.what.kind != "survival" or not self.plan.uncensored:
             return self.noise
         scale = floats(self.what.patient_scale or self.plan.time_scale)
@@ -492,7 +496,7 @@ class Measure:
         """The same, on a sum that grows with a patient's events and not with her rows."""
         if not self.has_swings:
             return self.count_noise
-        events = float((self.swings[MEANS] / self.usual_weight).max()) / (FURTHEST * LEAST_NOISE)
+        events = float((self.swings[Swing.MEANS] / self.usual_weight).max()) / (FURTHEST * LEAST_NOISE)
         return np.minimum(self.count_noise, events * self.if_even.count_noise)
 
     @property
@@ -521,7 +525,9 @@ class Measure:
     @property
     def most_members(self) -> float:
         """A patient with more rows than this counts for only so many in the population."""
-        return float(self.swings[ROWS, 0]) if self.has_swings else max(self.most_rows, self.plan.most_rows)
+        return (
+            float(self.swings[Swing.ROWS, 0]) if self.has_swings else max(self.most_rows, self.plan.most_rows)
+        )
 
     @cached_property
     def heaviest(self) -> Heaviest:

@@ -18,20 +18,7 @@ from numpy.typing import ArrayLike
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.cohort.criteria import STEPS
 from fedeffect.messages.cohort.distances import CUT_COUNTS
-from fedeffect.messages.score.plan import (
-    CURVE_POINTS,
-    EFFECTS,
-    ENDINGS,
-    FURTHEST,
-    LEAST_NOISE,
-    MEANS,
-    PULL,
-    RATES,
-    ROWS,
-    WEIGHTS,
-    Measure,
-    ScorePlan,
-)
+from fedeffect.messages.score.plan import CURVE_POINTS, FURTHEST, LEAST_NOISE, Measure, ScorePlan, Swing
 from fedeffect.messages.score.table_terms import SQUARE_UNIT
 from fedeffect.messages.sums import ARMS, COUNT_NOISE, LARGEST_NARROW, Layout, Part
 
@@ -242,11 +229,11 @@ def _parts(measure: Measure) -> Iterator[Part]:
     subgroup = measure.whom.subgroup
     needs = outcome_counts(plan, measure.outcome) if subgroup is None else subgroup_counts(subgroup)
     if measure.has_means:
-        yield part(f"means {measure.name}", _ratio_noise(measure, MEANS), needs)
+        yield part(f"means {measure.name}", _ratio_noise(measure, Swing.MEANS), needs)
     if measure.has_effects:
-        yield part(f"effects {measure.name}", _ratio_noise(measure, EFFECTS)[OF_ONE_RATIO], needs)
+        yield part(f"effects {measure.name}", _ratio_noise(measure, Swing.EFFECTS)[OF_ONE_RATIO], needs)
     if measure.has_hazards:
-        yield part(f"rates {measure.name}", _ratio_noise(measure, RATES), needs)
+        yield part(f"rates {measure.name}", _ratio_noise(measure, Swing.RATES), needs)
         yield part(f"intervals {measure.name}", _interval_noise(measure), needs)
     if measure.outcome:  # what each arm's weights lack of the population, and the centred outcomes in that
         yield part(f"left out {measure.name}", floats([DETAIL, DETAIL, 1.0]) * measure.noise.min(), needs)
@@ -254,9 +241,12 @@ def _parts(measure: Measure) -> Iterator[Part]:
         yield part(f"late {measure.name}", measure.furthest * measure.noise, needs)
     if measure.is_headline and plan.is_survival and not plan.is_own:
         yield part(f"timing {measure.name}", _interval_noise(measure)[:EXPOSED], needs)
-        yield part(f"competing {measure.name}", measure.noise_on(ENDINGS), needs)  # in all, with less noise
+        # In all, with less noise.
+        yield part(f"competing {measure.name}", measure.noise_on(Swing.ENDINGS), needs)
     if measure.has_shared_endings:  # the rate of either kind of event
-        yield part(f"leaving {measure.name}", _ratio_noise(measure, WEIGHTS) * _FOR_VARIANCE_ALONE, needs)
+        yield part(
+            f"leaving {measure.name}", _ratio_noise(measure, Swing.WEIGHTS) * _FOR_VARIANCE_ALONE, needs
+        )
     if measure.is_restated:
         yield part(f"evidence {measure.name}", np.full(plan.evidence, measure.evidence_noise))
         return
@@ -356,7 +346,7 @@ def profile_noise(plan: ScorePlan) -> float:
     """
     headline = plan.headline
     if headline.has_swings:
-        return max(profile_noise(headline.if_even.plan), float(headline.noise_on(PULL)[0]))
+        return max(profile_noise(headline.if_even.plan), float(headline.noise_on(Swing.PULL)[0]))
     least = headline.usual_weight * max(LEAST_NOISE, headline.what.reach / FURTHEST)
     followed = min((arm[-1] for arm in plan.uncensored), default=1.0)
     share = min(_PROFILE_SHARE * (1 + _FOR_CENSORING * (1 - min(followed, 1.0))), 1 / DETAIL)
@@ -399,17 +389,17 @@ def table_reach(plan: ScorePlan) -> float:
     return math.sqrt(SQUARE_UNIT * FURTHEST * of_numbers.min()) if of_numbers.size else 0.0
 
 
-def _ratio_noise(measure: Measure, kind: int) -> Floats:
+def _ratio_noise(measure: Measure, kind: Swing) -> Floats:
     """One patient moves each entry by at most `FURTHEST` times its noise."""
     denominators = DETAIL * measure.noise
     numerators = measure.noise_on(kind)
-    has_model = measure.has_model and kind in (MEANS, EFFECTS)
+    has_model = measure.has_model and kind in (Swing.MEANS, Swing.EFFECTS)
     if has_model:  # every patient then counts in both arms, however small a usual weight is in one of them
         denominators = np.minimum(denominators, DETAIL * measure.rows_noise)
         denominators = np.maximum(denominators, measure.most_members / FURTHEST)
         if measure.has_swings:
             denominators = np.maximum(
-                _ratio_noise(measure.if_even, MEANS)[DENOMINATORS], measure.noise_on(ROWS)
+                _ratio_noise(measure.if_even, Swing.MEANS)[DENOMINATORS], measure.noise_on(Swing.ROWS)
             )
         else:
             numerators = np.maximum(measure.score_noise, measure.most_predicted / FURTHEST)
@@ -419,7 +409,7 @@ def _ratio_noise(measure: Measure, kind: int) -> Floats:
         furthest[DENOMINATORS] = measure.most_members
     # She moves the square of her cluster's sum by twice that sum for each unit that she adds to it.
     in_cluster = measure.cluster_weight
-    spread = measure.what.spread * (measure.unexplained if kind == EFFECTS else 1.0)
+    spread = measure.what.spread * (measure.unexplained if kind == Swing.EFFECTS else 1.0)
     sizes = np.maximum(furthest, 2 * np.concatenate([in_cluster, in_cluster * spread]))
     products = [max(furthest[i] * sizes[j], furthest[j] * sizes[i]) / FURTHEST for i, j in PAIRS]
     difference = (deviations * sizes)[NUMERATORS].max()
@@ -432,5 +422,5 @@ def _interval_noise(measure: Measure) -> Floats:
     """An event falls in one interval, but takes a patient out of the exposure of all that follow."""
     intervals = len(measure.edges) - 1
     by_row = DETAIL * floats([1.0, 1.0, math.sqrt(intervals)])
-    noise = floats([measure.noise_on(ENDINGS), measure.noise_on(ENDINGS), measure.noise])
+    noise = floats([measure.noise_on(Swing.ENDINGS), measure.noise_on(Swing.ENDINGS), measure.noise])
     return np.broadcast_to(by_row[:, None, None] * noise[..., None], (3, 2, intervals))

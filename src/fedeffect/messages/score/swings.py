@@ -11,7 +11,7 @@ from functools import lru_cache
 import numpy as np
 
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.score.plan import EFFECTS, ROWS, SWINGS, Measure, ScorePlan
+from fedeffect.messages.score.plan import Measure, ScorePlan, Swing
 from fedeffect.messages.score.sealed import COMMON, part
 from fedeffect.messages.sums import Layout, Part
 
@@ -35,9 +35,9 @@ def rehearsal_layout(plan: ScorePlan) -> Layout:
 
 def effect_limits(measure: Measure) -> Floats:
     """The most that a patient adds to the part "effect": some of the rows, and the sum of their effects."""
-    return measure.least_swings[[ROWS, EFFECTS], 0]
+    return measure.least_swings[[Swing.ROWS, Swing.EFFECTS], 0]
 
 
 def _swings(measure: Measure) -> Part:
-    plain = part(f"swings {measure.name}", np.full((SWINGS, 2, len(RUNGS)), _NOISE))
+    plain = part(f"swings {measure.name}", np.full((len(Swing), 2, len(RUNGS)), _NOISE))
     return replace(plain, family="swings", common=COMMON * _NOISE)

@@ -8,20 +8,7 @@ from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import (
-    EFFECTS,
-    ENDINGS,
-    FINE_EDGES,
-    FURTHEST,
-    LATE,
-    MEANS,
-    PULL,
-    RATES,
-    ROWS,
-    WEIGHTS,
-    Measure,
-    ScorePlan,
-)
+from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan, Swing
 from fedeffect.messages.score.swings import effect_limits
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
@@ -79,7 +66,7 @@ def _within_swings(
 ) -> tuple[Floats, Floats, Named]:
     """The members and weights that may count in the arms' sums, and the sums of the arms' difference."""
     swings = Swings(measure, rows)
-    share = swings.kept(ROWS, rows.members[None])
+    share = swings.kept(Swing.ROWS, rows.members[None])
     members = rows.members * share
     sizes = np.maximum(np.abs(outcome.residual), measure.unexplained)
     weights = np.minimum(weights, rows.of_own_arm(measure.if_even.score_furthest) / sizes) * share
@@ -88,8 +75,8 @@ def _within_swings(
 
     centred = (effects - members * measure.usual_effect)[None]
     if measure.is_headline and any(measure.plan.features):
-        swings.kept(PULL, centred)
-    kept = swings.kept(EFFECTS, centred)
+        swings.kept(Swing.PULL, centred)
+    kept = swings.kept(Swing.EFFECTS, centred)
     sums: Named = {}
     if measure.has_effects:
         as_one_arm = replace(rows, treated=np.ones_like(rows.treated))
@@ -101,9 +88,9 @@ def _within_swings(
                 rounded(floats([members, effects]) * rows.share_within(measure.if_even.most_members))
             ).clip(-most, most)
         )
-    kept = swings.kept(MEANS, scores)
+    kept = swings.kept(Swing.MEANS, scores)
     if not measure.has_hazards:  # whose sums measure the weights
-        swings.kept_in_own_arm(WEIGHTS, rows.evened(measure.heaviest).weights)
+        swings.kept_in_own_arm(Swing.WEIGHTS, rows.evened(measure.heaviest).weights)
     return members * kept, weights * kept, sums | swings.sums
 
 
@@ -113,7 +100,7 @@ def weighted_means(measure: Measure, rows: WeightedRows, values: Floats) -> Name
     if measure.has_swings:
         centred = weights * (values - measure.what.mean)
         weights = weights * np.minimum(
-            swings.kept_in_own_arm(WEIGHTS, weights), swings.kept_in_own_arm(MEANS, centred)
+            swings.kept_in_own_arm(Swing.WEIGHTS, weights), swings.kept_in_own_arm(Swing.MEANS, centred)
         )
     return {"means": ratio_sums(rows, (weights, weights * values, weights)), **swings.sums}
 
@@ -129,7 +116,11 @@ def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Na
     if not measure.has_swings:
         return sums
     swings = Swings(measure, rows)
-    terms = {WEIGHTS: rows.weights, RATES: events - measure.usual_rate * time_at_risk, ENDINGS: endings}
+    terms = {
+        Swing.WEIGHTS: rows.weights,
+        Swing.RATES: events - measure.usual_rate * time_at_risk,
+        Swing.ENDINGS: endings,
+    }
     kept = floats([swings.kept_in_own_arm(*each) for each in terms.items()]).min(axis=0)
     if kept.min(initial=1.0) < 1:
         sums, _ = _hazard_sums(measure, replace(rows, weights=rows.weights * kept), follow_up)

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
-from fedeffect.messages.score.plan import SWINGS, Measure
+from fedeffect.messages.score.plan import Measure, Swing
 from fedeffect.messages.score.swings import RUNGS, standing
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 
@@ -17,9 +17,9 @@ _SLIGHT = 1 / 16  # of the least limit
 class Swings:
     measure: Measure
     rows: WeightedRows
-    _counts: Whole = field(default_factory=lambda: np.zeros((SWINGS, 2, len(RUNGS)), np.int64))
+    _counts: Whole = field(default_factory=lambda: np.zeros((len(Swing), 2, len(RUNGS)), np.int64))
 
-    def kept(self, kind: int, terms: Floats) -> Floats:
+    def kept(self, kind: Swing, terms: Floats) -> Floats:
         """The share of each row that may count, if it would add these `terms` to each of one or two sums."""
         swings = self._of(terms)
         if len(terms) == 2:  # the square of their difference is sent too
@@ -28,7 +28,7 @@ class Swings:
         self._count(kind, swings)
         return self._within(kind, swings)
 
-    def kept_in_own_arm(self, kind: int, terms: Floats) -> Floats:
+    def kept_in_own_arm(self, kind: Swing, terms: Floats) -> Floats:
         """The same, for a sum with no model. To cut frequent patients in just the arm that has few of them
         would confound it, so one who is never in an arm is measured as if she were."""
         rows = self.rows
@@ -45,12 +45,12 @@ class Swings:
     def _of(self, terms: Floats) -> Floats:
         return np.abs(self.rows.by_patient(rounded(terms)), dtype=np.float64) / ONE
 
-    def _count(self, kind: int, swings: Floats) -> None:
+    def _count(self, kind: Swing, swings: Floats) -> None:
         if self.measure.plan.is_rehearsal:
             for arm, relative in enumerate(swings / self.measure.least_swings[kind, : len(swings), None]):
                 self._counts[kind, arm] = summed(rounded(standing(relative[relative > _SLIGHT])))
 
-    def _within(self, kind: int, swings: Floats) -> Floats:
+    def _within(self, kind: Swing, swings: Floats) -> Floats:
         limits = self.measure.swings[kind, :, None]
         shares: Floats = (limits / np.maximum(swings, limits)).min(axis=0)
         return shares[self.rows.patient]
