@@ -14,7 +14,7 @@ from benchmarks.speed import traffic
 from fedeffect import synth
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.disclosure.cost import expected_cost
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.study.parse import parse_study
@@ -37,7 +37,7 @@ def _weeks_at(site: str) -> tuple[int, int, float]:
                 continue
             if CohortMembership(question, table).census().eligible_patients < Policy().release.min_cell:
                 continue
-            held += ledger.would_overspend(repr(question), "ann", question, table, Policy(), lambda: None)
+            held += ledger.would_overspend(repr(question), "ann", question, Check(table, Policy()))
             ledger.charge(repr(question), "ann", question, expected_cost(question), Policy())
     return table.rows, held, (time.process_time() - began) / 180
 

@@ -23,7 +23,7 @@ from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.cost import DRY_RUN, Cost, expected_cost, noise_and_cost
 from fedeffect.exact.message import canonical_json
 from fedeffect.local.inprocess import run_study
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import WithPastCohorts
@@ -54,7 +54,7 @@ def _held(week: Iterable[tuple[int, Question, Table, Cost]]) -> str:
     ledger, held = Budget(Database(Path(":memory:"))), []
     for key, (analyst, question, table, cost) in enumerate(week):
         asked, is_dry = (str(key), str(analyst), question), cost == DRY_RUN
-        held.append(ledger.would_overspend(*asked, table, Policy(), lambda: None, is_dry))
+        held.append(ledger.would_overspend(*asked, Check(table, Policy()), is_dry))
         ledger.charge(*asked, cost, Policy())
     return f"{sum(held)} of {len(held)} held"
 

@@ -7,7 +7,7 @@ import pytest
 
 from fedeffect.disclosure.cost import Cost, expected_cost
 from fedeffect.exact.message import canonical_json
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.policy import Policy
@@ -45,7 +45,7 @@ def answered(database, documents, folder, analysts=1, cost=None):
             cohorts[design] = cdm.compiled(tables, folder, document)
         table = WithPastCohorts(cohorts[design], lambda past: cohorts[canonical_json(past)])
         analyst = str(count % analysts)
-        if ledger.would_overspend(str(count), analyst, question, table, Policy(), lambda: None):
+        if ledger.would_overspend(str(count), analyst, question, Check(table, Policy())):
             return count
         ledger.charge(str(count), analyst, question, cost or expected_cost(question), Policy())
     return len(documents)

@@ -8,7 +8,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.cost import expected_cost
 from fedeffect.messages.protocol import Limits
 from fedeffect.planning.planner import first_step
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.answers import answer
@@ -46,7 +46,7 @@ def test_many_overlapping_sets_cannot_count_a_rare_concept_free_of_the_budget(tm
         database.rows["condition_occurrence"] += [(1 + person, cdm.AIDS, -20) for person in range(patients)]
         table = cdm.compiled(database, tmp_path, document)
         ledger, read = Budget(Database(":memory:")), WithPastCohorts(table, lambda _: table)
-        if ledger.would_overspend("key", "ann", asked, read, Policy(), lambda: None):
+        if ledger.would_overspend("key", "ann", asked, Check(read, Policy())):
             return [0]
         request, limits = first_step(asked).request, [Limits(secret=f"{patients} {n}") for n in range(8)]
         drafts = [answer(request, "site", table, each, Workspace(tmp_path / each.secret)) for each in limits]

@@ -17,7 +17,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import question_of
 from fedeffect.site import answers, operator
 from fedeffect.site.access import budget
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.policy import Policy, Release
@@ -47,7 +47,7 @@ def answered(studies, table=None, ledger=None, analyst="ann"):
     table, ledger = table or hospital(), ledger or Budget(Database(":memory:"))
     for count, changes in enumerate(studies):
         asked = replace(question(), **changes)
-        if ledger.would_overspend(repr(asked), analyst, asked, table, Policy(), lambda: None):
+        if ledger.would_overspend(repr(asked), analyst, asked, Check(table, Policy())):
             return count
         ledger.charge(repr(asked), analyst, asked, expected_cost(asked), Policy())
     return len(studies)
@@ -189,7 +189,7 @@ def test_dry_runs_aimed_at_one_patient_are_held_in_time():
     ledger, table, count = Budget(Database(":memory:")), hospital(), 0
     for count, changes in enumerate(in_turn(FOR_ONE)):
         asked = replace(question(), **changes)
-        if ledger.would_overspend(str(count), "ann", asked, table, Policy(), lambda: None, dry_run=True):
+        if ledger.would_overspend(str(count), "ann", asked, Check(table, Policy()), dry_run=True):
             break
         ledger.charge(str(count), "ann", asked, DRY_RUN, Policy())
     assert 30 < count <= 4 / DRY_RUN.outcome
@@ -419,7 +419,7 @@ def real_campaign(tmp_path, rows, policy, **changes):
         asked = wards.BINARY | {key: make(seed) for key, make in changes.items()}
         request = wards.run({"site": columns}, **asked, seed=seed).request
         study = question_of(request)
-        if ledger.would_overspend(str(seed), "ann", study, table, policy, lambda: None):
+        if ledger.would_overspend(str(seed), "ann", study, Check(table, policy)):
             return seed
         draft = answers.answer(request, "site", table, limits, Workspace(tmp_path))
         ledger.charge(str(seed), "ann", study, outgoing(request, "site", draft, limits).cost, policy)
@@ -520,7 +520,7 @@ def test_a_cheap_answer_is_charged_whether_or_not_it_could_be_aimed():
 def repeats_answered(ledger, asked, times):
     for count in range(times):
         key, occasion = repr(asked), f"{asked} {count}"
-        if ledger.would_overspend(key, "ann", asked, hospital(), Policy(), lambda: None, occasion=occasion):
+        if ledger.would_overspend(key, "ann", asked, Check(hospital(), Policy()), occasion=occasion):
             return count
         ledger.charge_again(key, "ann", occasion)
         ledger.charge(key, "ann", asked, expected_cost(asked), Policy())

@@ -11,7 +11,7 @@ from fedeffect.exact.message import Message, canonical_json
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import operator
 from fedeffect.site.access import spending
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.database import Database
 from fedeffect.study.memory import MemoryTable
@@ -53,7 +53,7 @@ def test_large_cohorts_with_and_without_one_patient_are_held():
 
     def is_held(seed):
         asked = question(cohort="n <> 17" if seed % 2 else None, seed=seed)
-        held = ledger.would_overspend(str(seed), "ann", asked, table, policy, lambda: None)
+        held = ledger.would_overspend(str(seed), "ann", asked, Check(table, policy))
         ledger.charge(str(seed), "ann", asked, Cost(outcome=0.4), policy)
         return held
 
@@ -65,7 +65,7 @@ def test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged():
 
     def rounds_answered():
         for number in range(1000):
-            if ledger.fitting_would_overspend("ann", asked, table, Policy(), lambda: None):
+            if ledger.fitting_would_overspend("ann", asked, Check(table, Policy())):
                 return number
             ledger.charge_fitting(str(number), "ann", asked, Policy())
         return 1000

@@ -9,7 +9,7 @@ from fedeffect.disclosure.cost import expected_cost
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import question_of
 from fedeffect.site import answers
-from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate, ProposedSummary
@@ -25,7 +25,7 @@ def answered(studies, analysts):
     ledger, table = Budget(Database(":memory:")), hospital()
     for count, changes in enumerate(studies):
         asked = str(count), str(count % analysts), replace(question(), **changes)
-        if ledger.would_overspend(*asked, table, Policy(), lambda: None):
+        if ledger.would_overspend(*asked, Check(table, Policy())):
             return count
         ledger.charge(*asked, expected_cost(asked[-1]), Policy())
     return len(studies)
@@ -46,7 +46,7 @@ def test_the_others_who_planned_a_study_do_not_delay_its_hold(tmp_path, min_cell
         task = replace(TASK, study=name, step="score", owner=name)
         summary = ProposedSummary(task, "pin", request, limits, name, draft, committee=COMMITTEE)
         assert gate.release(summary, open_policy()).kind == "summary"
-    assert Budget(database).would_overspend("j", "j", question_of(request), table, Policy(), lambda: None)
+    assert Budget(database).would_overspend("j", "j", question_of(request), Check(table, Policy()))
 
 
 @pytest.mark.parametrize("name", CAMPAIGNS)

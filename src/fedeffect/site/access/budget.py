@@ -52,6 +52,15 @@ _Looks = dict[tuple[str | None, str], tuple[set[str], float]]
 """By analyst, or None for all, and column: the entries at the last look, and their exposure."""
 
 
+class Check(NamedTuple):
+    """The patients and the policy by which an answer is judged. The long work is done within `aside`."""
+
+    table: Table
+    policy: Policy
+    checkpoint: Callable[[], None] = lambda: None
+    aside: Aside = nullcontext
+
+
 class _Entry(NamedTuple):
     key: str
     analyst: str
@@ -111,21 +120,13 @@ class Budget:
             self._enter(fitting, analyst, _sums(question, PLANNING, policy))
         self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", fitting + key, durable=False)
 
-    def fitting_would_overspend(
-        self,
-        analyst: str,
-        question: Question,
-        table: Table,
-        policy: Policy,
-        checkpoint: Callable[[], None],
-        aside: Aside = nullcontext,
-    ) -> bool:
+    def fitting_would_overspend(self, analyst: str, question: Question, check: Check) -> bool:
         """The first round is judged as the whole study would be, and later ones by their number."""
         fitting = _fitting_key(question)
         rounds = self._database.value("SELECT count(*) FROM accounted WHERE study GLOB ?", fitting + "*")
         if rounds:
-            return rounds >= _MOST_ROUNDS and analyst not in policy.approval.trusted
-        return self.would_overspend(fitting, analyst, question, table, policy, checkpoint, aside=aside)
+            return rounds >= _MOST_ROUNDS and analyst not in check.policy.approval.trusted
+        return self.would_overspend(fitting, analyst, question, check)
 
     def charge_again(self, key: str, analyst: str, occasion: str) -> None:
         """Charges what an answer cost before, if it has been given, once more for each `occasion`.
@@ -192,45 +193,24 @@ class Budget:
         key: str,
         analyst: str,
         question: Question,
-        table: Table,
-        policy: Policy,
-        checkpoint: Callable[[], None],
+        check: Check,
         dry_run: bool = False,
-        aside: Aside = nullcontext,
         occasion: str | None = None,
     ) -> bool:
         """Whether this answer could take the analyst past the budget. Its cost is not yet known, so it counts
         as a small study's, which is the dearest.
 
-        The long work is done within `aside`. An answer that will be charged must be reserved first, so that
-        any check that begins meanwhile counts it.
+        An answer that will be charged must be reserved first, so that a check that begins meanwhile sees it.
         """
-        entry = _Entry(key, analyst, _expected(question, policy, dry_run))
-        return self._would_pass(entry, table, policy, checkpoint, aside, occasion)
+        entry = _Entry(key, analyst, _expected(question, check.policy, dry_run))
+        return self._would_pass(entry, check, occasion)
 
-    def refusal_would_overspend(
-        self,
-        key: str,
-        analyst: str,
-        question: Question,
-        table: Table,
-        policy: Policy,
-        checkpoint: Callable[[], None],
-        aside: Aside = nullcontext,
-    ) -> bool:
-        with self._counting(entry := _Entry(key, analyst, _of_a_refusal(question, policy))):
-            return self._would_pass(entry, table, policy, checkpoint, aside)
+    def refusal_would_overspend(self, key: str, analyst: str, question: Question, check: Check) -> bool:
+        with self._counting(entry := _Entry(key, analyst, _of_a_refusal(question, check.policy))):
+            return self._would_pass(entry, check)
 
-    def _would_pass(
-        self,
-        new: _Entry,
-        table: Table,
-        policy: Policy,
-        checkpoint: Callable[[], None],
-        aside: Aside,
-        occasion: str | None = None,
-    ) -> bool:
-        trusted = policy.approval.trusted
+    def _would_pass(self, new: _Entry, check: Check, occasion: str | None = None) -> bool:
+        trusted = check.policy.approval.trusted
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", new.key)
         if new.analyst in trusted or (is_repeat and (occasion is None or self.has_seen(occasion))):
             return False
@@ -238,7 +218,7 @@ class Budget:
         pattern = (new.key, 1) if is_repeat else (_AGAIN, 0)
         rows = self._database.rows(query + "ORDER BY rowid", time.time() - WINDOW_S, *pattern)
         reserved = [each for each in self._reserved if each.key != new.key and each.analyst not in trusted]
-        with aside():
+        with check.aside():
             fitting = _fitting_key(new.asked.question)
             rows = [row for row in rows if row[0] != fitting]
             others = [row for row in rows if row[1] not in (new.analyst, *trusted)]
@@ -251,20 +231,13 @@ class Budget:
             is_omop = new.asked.question.is_omop
             recent = [each for each in recent if each.asked.question.is_omop == is_omop]
             # Looks are kept by a column's name, which means another thing in each compiled table.
-            version = table.version if isinstance(table, _Aligning) else ""
+            version = check.table.version if isinstance(check.table, _Aligning) else ""
             looks = {} if is_repeat else self._looks(version)
-            return _is_exposing(new, recent, table, policy, checkpoint, looks)
+            return _is_exposing(new, recent, check, looks)
 
 
-def _is_exposing(
-    new: _Entry,
-    recent: list[_Entry],
-    table: Table,
-    policy: Policy,
-    checkpoint: Callable[[], None],
-    looks: _Looks,
-) -> bool:
-    budget = policy.approval.budget
+def _is_exposing(new: _Entry, recent: list[_Entry], check: Check, looks: _Looks) -> bool:
+    table, policy, budget = check.table, check.policy, check.policy.approval.budget
     known: dict[Hashable, float] = {}
     if isinstance(table, _Aligning):
         if _counts_a_concept(new, recent, table, policy):
@@ -275,7 +248,7 @@ def _is_exposing(
         outsiders = table.outsiders() if isinstance(table, _Aligning) else None
         least = policy.release.min_cell
         return exposure(
-            column, studies, table, least, checkpoint, known, extrapolates=own, outsiders=outsiders
+            column, studies, table, least, check.checkpoint, known, extrapolates=own, outsiders=outsiders
         )
 
     for column, cost in sorted(new.asked.columns.items()):

@@ -31,7 +31,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import essence, header_of, question_of
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.approvals import Approvals
-from fedeffect.site.access.budget import Aside, Budget, is_charged, occasion_of
+from fedeffect.site.access.budget import Aside, Budget, Check, is_charged, occasion_of
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.copies import cohorts_folder, drop_copies
@@ -232,8 +232,8 @@ class Responder:
                 if task.pin:  # nobody is asked to approve a study whose table is gone
                     self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)
                 table = cohorts.current(aside) if cohorts else self._snapshots.recent()
-                asked = "", task.owner, question, self._for_budget(table, policy), policy, lambda: None
-                over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run, aside)
+                asked = "", task.owner, question, self._check(table, policy, aside, lambda: None)
+                over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
                 self._await_approval(task, question, came, over_budget=over_budget)
             snapshot = self._pins.snapshot(task, secret := self._home.pin_secret(), aside, cohorts)
             pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
@@ -349,10 +349,10 @@ class Responder:
             self._cohorts, design_of(question), policy, checkpoint_for(policy.resources, wanted)
         )
 
-    def _for_budget(self, table: Pinned, policy: Policy) -> Table:
-        if isinstance(table, Snapshot):
-            return table
-        return WithPastCohorts(table, partial(self._cohorts.latest, policy=policy))
+    def _check(self, table: Pinned, policy: Policy, aside: Aside, checkpoint: Callable[[], None]) -> Check:
+        find = partial(self._cohorts.latest, policy=policy)
+        patients = table if isinstance(table, Snapshot) else WithPastCohorts(table, find)
+        return Check(patients, policy, checkpoint, aside)
 
     def _await_approval(
         self,
@@ -399,9 +399,8 @@ class Responder:
                 rows = max(found, always_enough(limits))  # the same for none and for a few
                 if is_out_of_reach(found, limits):  # so the cohort's patients did not decide it
                     charged = replace(study, cohort=None)
-        if self._budget.refusal_would_overspend(
-            key, task.owner, charged, self._for_budget(snapshot, policy), policy, workspace.checkpoint, aside
-        ):
+        check = self._check(snapshot, policy, aside, workspace.checkpoint)
+        if self._budget.refusal_would_overspend(key, task.owner, charged, check):
             self._await_approval(task, study)
         return ProposedRefusal(
             task, pin, "not_estimable", reason, study, rows, decided=(key, limits, charged)
@@ -435,23 +434,18 @@ class Responder:
         with ExitStack() as stack:
             study = _study_of(request)
             asked = key, task.owner, study
+            check = partial(self._check, snapshot, policy, aside, workspace.checkpoint)
             if is_charged(request) and not is_kept:
                 stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
             # Profile's counts are not charged, so a study that would be held later is held before them.
             if header.step in ("profile", "score") and self._budget.would_overspend(
-                *asked,
-                self._for_budget(snapshot, policy),
-                policy,
-                workspace.checkpoint,
-                header.dry_run,
-                aside,
-                occasion,
+                *asked, check(), header.dry_run, occasion
             ):
                 self._await_approval(task, study)
             if is_kept:
                 return kept
             if header.step not in ("profile", "score") and self._budget.fitting_would_overspend(
-                task.owner, study, self._for_budget(snapshot, policy), policy, workspace.checkpoint, aside
+                task.owner, study, check()
             ):
                 self._await_approval(task, study)
             stack.enter_context(aside())
