@@ -8,7 +8,7 @@ Three patches at the sites each left another gap: [scaling](bugs/subgroup-column
 | Refit at each site ([kept here](paths/subgroup-refits/subgroup_weights.py)) | At 25 sites of 400 it was 5.7 standard errors off, and 15 where the column predicts censoring. A contrast with a seldom treated rest averaged 0.84 for 0 |
 | Add the indicators to the study's covariates | Not built. It is the least code, but a subgroup would then change the headline and every secondary outcome. One by dose would ruin them. It would also give a column a role that a policy may not allow |
 | **Run the learner a second time, with the indicators** | Chosen. The second models score those subgroups, the rest that they are compared with, and the profiles that give their columns |
-| One run for each subgroup | Not built. Ten subgroups would take ten times the rounds and the privacy |
+| One run for each subgroup | Not built at first, for its rounds and its privacy. [It came later](models-for-each-subgroup-column.md), and removed the last two costs below for other subgroups |
 
 The second run is the same code as the first, so it has the search for interactions, the balancing, censoring, missing outcomes and bridges. Score also carries the whole cohort's means, tails and evidence of bias under those models.
 So the combiner can see whether the indicators move the headline. If they clearly do, the data cannot tell a confounder from a consequence of treatment, so the estimate stays and the interval spans both.

@@ -1,4 +1,4 @@
-# A subgroup that follows treatment made sound figures wrong
+# A subgroup that follows treatment made sound figures wrong (W72)
 
 **Found by** a tester of [the subgroups' models](../subgroup-models.md), which caused it (`later_subgroup_spoils_the_others`).
 
@@ -6,6 +6,6 @@
 
 **Cause.** They were all adjusted for intensive care, through which the drug worked.
 
-**Fix.** Sites send the profiles' sums under both sets of models, and curves take the headline's. Subgroups on different columns still share the second models, so each one's interval spans its effect under the headline's models too. Spanning only the headline's move fell short where the effect lay in one subgroup. Their estimates stay direct effects. That also widens them where one of the columns is a true confounder.
+**Fix.** Sites send the profiles' sums under both sets of models, and curves take the headline's. Subgroups on different columns now have [models of their own](../models-for-each-subgroup-column.md), which give their estimates. Their intervals span the effect given the other columns too, as the headline's does.
 
 **Test.** `test_a_subgroup_that_follows_treatment_does_not_make_sound_figures_wrong`.

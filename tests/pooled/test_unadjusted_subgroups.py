@@ -190,12 +190,14 @@ def with_another_subgroup(follows_treatment):
     site["stay"] = age + rng.normal(size=15_000) + (2.0 * other if follows_treatment else -1.0 * treated)
     study = STUDY | {"covariates": ["age", "female"], "modifiers": ["female"]}
     study["subgroups"] = {"diabetic": "diabetes = 1", "others": "other = 1"}
-    return Hospitals({"only": site}).run(study).estimate
+    finished = Hospitals({"only": site}).run(study)
+    return finished.estimate, *finished.predict(MemoryTable.of({"female": [0.0], "diabetes": [1.0]}))
 
 
 def test_a_subgroup_that_follows_treatment_does_not_make_sound_figures_wrong():
-    found = with_another_subgroup(follows_treatment=True)
-    assert found.subgroups["diabetic"].low < -1 < found.subgroups["diabetic"].high
+    found, profile = with_another_subgroup(follows_treatment=True)
+    for each in (found.subgroups["diabetic"], profile):
+        assert each.low < -1 < each.high and abs(each.estimate + 1) < 0.2
     assert all(abs(point.effect.estimate + 1) < 0.2 for point in found.modifiers["female"])
 
 
@@ -211,14 +213,32 @@ def test_a_later_subgroup_may_carry_the_effect_in_one_subgroup_alone():
 
 
 def test_a_seldom_treated_subgroup_does_not_widen_the_curves():
-    found = with_another_subgroup(follows_treatment=False)
+    found, _ = with_another_subgroup(follows_treatment=False)
     assert width(found.modifiers["female"][0].effect) < 1.4 * width(found.effect)
 
 
-@known("seldom_treated_subgroup_widens_the_others: such subgroups share one set of weights")
 def test_a_seldom_treated_subgroup_does_not_widen_another():
-    found = with_another_subgroup(follows_treatment=False)
+    found, _ = with_another_subgroup(follows_treatment=False)
     assert width(found.subgroups["diabetic"]) < 2.2 * width(found.effect)
+
+
+@known("W72: a profile that gives a subgroup's column takes the weights of all such subgroups")
+def test_a_seldom_treated_subgroup_does_not_widen_a_profile_in_another():
+    found, profile = with_another_subgroup(follows_treatment=False)
+    assert width(profile) < 2.7 * width(found.effect)
+
+
+def test_each_of_several_confounding_columns_is_adjusted_for_in_its_own_subgroup():
+    """The last acts only in a third subgroup, whose interval must span that reading too."""
+    rng = np.random.default_rng(9)
+    age, (icu, frail, renal) = rng.normal(size=20_000), rng.random((3, 20_000)) < [[0.4], [0.4], [0.1]]
+    treated = rng.random(20_000) < expit(age / 2 - 1 + icu + 2 * (frail & renal))
+    stay = age + 2.0 * icu + 2.0 * (frail & renal) - treated + rng.normal(size=20_000)
+    site = {"age": age, "icu": icu, "frail": frail, "renal": renal, "treated": treated, "stay": stay}
+    subgroups = {"critical": "icu = 1 AND renal = 0", "weak": "frail = 1", "kidneys": "renal = 1"}
+    found = Hospitals({"only": site}).run(STUDY | {"subgroups": subgroups | {"all": "icu = 1"}}).estimate
+    assert abs(found.subgroups["critical"].estimate + 1) < 0.08
+    assert found.subgroups["kidneys"].low < -1 < found.subgroups["kidneys"].high
 
 
 def test_its_column_may_predict_censoring():

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from functools import lru_cache
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import astuple, replace
 from numpy.typing import ArrayLike
 
@@ -25,7 +25,7 @@ from fedeffect.messages.summaries import unsealed_layout
 from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes
-from fedeffect.study.roles import unadjusted_subgroups
+from fedeffect.study.roles import subgroup_families
 
 _HALF = 0.5
 """The share of her follow-up that an event takes away, and about what weighting adds to a usual patient."""
@@ -104,9 +104,9 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
 
 
 def _of_further_models(question: Question) -> Cost:
-    """Beyond `PLANNING`."""
+    """Beyond `PLANNING`. Several families' sets have the noise to tell as much as one."""
     bridges = _PROXIES * bool(question.proxies)
-    return bridges + (PLANNING + bridges) * bool(unadjusted_subgroups(question))
+    return bridges + (PLANNING + bridges) * min(len(subgroup_families(question)), 2)
 
 
 def charged(question: Question, cost: Cost) -> Cost:
@@ -135,18 +135,20 @@ def expected_cost(question: Question) -> Cost:
     """The cost of a small study of this question, before it is planned. A larger one has more noise."""
     others = sorted(other.kind for other in other_outcomes(question))
     kinds = (question.outcome_type, *others[:1], *others[1:][-1:])
-    has_indicators = bool(unadjusted_subgroups(question))
-    cost = _of_small_study(kinds, len(question.subgroups), has_indicators, bool(question.modifiers))
+    families = len(subgroup_families(question))
+    cost = _of_small_study(kinds, len(question.subgroups), families, bool(question.modifiers))
     return cost + _of_further_models(question)
 
 
 @lru_cache(maxsize=64)
 def _of_small_study(
-    kinds: tuple[OutcomeType, ...], subgroups: int, has_indicators: bool, has_modifiers: bool
+    kinds: tuple[OutcomeType, ...], subgroups: int, families: int, has_modifiers: bool
 ) -> Cost:
     rows = (50.0, 50.0)
     populations = [PopulationPlan(rows, "ate"), PopulationPlan(rows, "att"), PopulationPlan(rows, "overlap")]
-    populations += [PopulationPlan(rows, "ate", subgroup, has_indicators) for subgroup in range(subgroups)]
+    for at in range(subgroups):
+        family = 1 + at % families if families > 1 else UNSET
+        populations.append(PopulationPlan(rows, "ate", at, families > 0, family))
     plan = ScorePlan(
         tuple(populations),
         tuple(OutcomePlan(kind, 0.0, 0.0) for kind in kinds),
@@ -278,9 +280,8 @@ class _Reading:
         if part not in self._noise:
             return 0.0
         noise: Floats = self._noise[part][entries]  # type: ignore[call-overload]
-        again = (
-            self._told(sealed.GIVEN_SUBGROUPS[part], move, entries) if part in sealed.GIVEN_SUBGROUPS else 0.0
-        )
+        sets = self._plan.model_sets if part in sealed.GIVEN_SUBGROUPS else ()
+        again = sum(self._told(sealed.given_subgroups(part, each), move, entries) for each in sets)
         return float(np.square(floats(move) / noise).max(initial=0.0)) + again
 
 

@@ -29,7 +29,6 @@ from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.score.traits import traits_layout
 from fedeffect.messages.sealed import MOST_NOISE
 from fedeffect.messages.sums import LARGEST, Layout, Total
-from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
@@ -63,13 +62,6 @@ class PooledScore:
     @property
     def question(self) -> Question:
         return self.header.question
-
-    @cached_property
-    def mixes_indicators(self) -> bool:
-        """Whether subgroups on different columns share the second models, and so adjust for each other."""
-        conditions = (parse_condition(text) for _, text in sorted(self.question.subgroups.items()))
-        pairs = zip(conditions, self.plan.subgroups(), strict=True)
-        return len({frozenset(each.columns()) for each, its in pairs if its.whom.has_indicator}) > 1
 
     @cached_property
     def history(self) -> HistoryFlags | None:

@@ -15,7 +15,7 @@ from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import Domain
 from fedeffect.study.other_outcomes import modelled
-from fedeffect.study.roles import without_unused
+from fedeffect.study.roles import subgroup_families, without_unused
 from fedeffect.support.caching import once_for_each
 
 SHARED_STEPS = ("profile", "learn")
@@ -50,6 +50,12 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
+
+    @property
+    def family(self) -> int:
+        """The number, from 1, of the family of subgroups that has all of its indicators, or else 0."""
+        families = enumerate(subgroup_families(self.question) if self.indicators else (), 1)
+        return next((number for number, family in families if {*self.indicators} <= {*family}), 0)
 
     def request(self, models: Message | None = None) -> Message:
         models = models or Message()

@@ -1,7 +1,7 @@
 """The rounds after Profile, for a study that is estimated from totals: the learner's, Census and Score.
 
 For OMOP tables, the learner begins with the sparse stage, whose model every later request carries.
-If the covariates do not decide every subgroup, the learner runs twice: first with their indicators.
+If the covariates do not decide every subgroup, the learner first runs for each set of their indicators.
 """
 
 import dataclasses
@@ -45,6 +45,16 @@ _SURELY_COUNTED = 2000
 
 
 @dataclasses.dataclass(frozen=True)
+class _SubgroupModels:
+    indicators: tuple[int, ...]
+    models: SharedModels
+    moments: Moments | None = None  # of the proxies, under these models
+
+    def message(self) -> Message:
+        return self.moments.beside(self.models.message()) if self.moments else self.models.message()
+
+
+@dataclasses.dataclass(frozen=True)
 class _Memory:
     """What the planner carries from one round to the next: `screening`, then `learning`, then `models`."""
 
@@ -57,8 +67,7 @@ class _Memory:
     screening: sparse.State | None = None
     learning: pipeline.State | None = None
     models: SharedModels | None = None
-    subgroup_models: SharedModels | None = None
-    subgroup_moments: Moments | None = None  # of the proxies, under those models
+    further: tuple[_SubgroupModels, ...] = ()
     counted_rows: int = 0  # of the sites that answered the Census
 
     def groups(self, sites: Iterable[str]) -> tuple[tuple[str, ...], ...]:
@@ -107,8 +116,8 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         return _step(header, memory, following)
 
     if header.indicators:
-        moments = network_moments(step.request, step.totals)
-        return _first_learning(header, dataclasses.replace(memory, subgroup_moments=moments))
+        last = dataclasses.replace(memory.further[-1], moments=network_moments(step.request, step.totals))
+        return _first_learning(header, dataclasses.replace(memory, further=(*memory.further[:-1], last)))
 
     assert header.encoding is not None and memory.models is not None
     counted = sum(memory.sizes.get(site, 0) for total in step.totals if total.sums for site in total.sites)
@@ -122,9 +131,13 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
             is_whole=not are_many_rows(memory.counted_rows - counted, memory.counted_rows, 0.0),
         )
         return _scoring(with_header(step.request, replace(header, totals=plan)), memory)
-    if memory.subgroup_models and (found := barred(memory.indicators, memory.subgroup_models, census)):
+    learned = {each.indicators: each for each in memory.further}
+    further = [learned[each] for each in subgroup_models.model_sets(header.question, memory.indicators)]
+    if found := {
+        at for each in further[1:] or further for at in barred(each.indicators, each.models, census)
+    }:
         others = tuple(at for at in memory.indicators if at not in found)
-        return _first_learning(header, dataclasses.replace(memory, indicators=others, subgroup_models=None))
+        return _first_learning(header, dataclasses.replace(memory, indicators=others))
     header, plan = score_plan(
         header, layout, step.totals, expected / max(counted, 1), memory.models, counted, memory.indicators
     )
@@ -137,11 +150,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     models = memory.with_sparse_model(memory.models.message())
     if header.question.proxies:
         models = network_moments(step.request, step.totals).beside(models)
-    if memory.subgroup_models:
-        second, moments_of_second = memory.subgroup_models.message(), memory.subgroup_moments
-        models = subgroup_models.joined(
-            models, moments_of_second.beside(second) if moments_of_second else second, memory.indicators
-        )
+    models = subgroup_models.joined(models, {each.indicators: each.message() for each in further})
     header = replace(header, totals=plan, features=memory.models.features, method=METHOD)
     return _scoring(header.request(models), dataclasses.replace(memory, counted_rows=counted))
 
@@ -181,7 +190,9 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
 
 def _first_learning(header: Header, memory: _Memory) -> Step:
     """The first round of the subgroups' models, or of the study's, or else Census: whichever is still due."""
-    indicators = () if memory.subgroup_models else memory.indicators
+    learned = {each.indicators for each in memory.further}
+    sets = subgroup_models.model_sets(header.question, memory.indicators)
+    indicators = next((each for each in sets if each not in learned), ())
     header = replace(header, indicators=indicators)
     if memory.models and not indicators:
         return _step(header, memory, memory.models)
@@ -194,7 +205,8 @@ def _first_learning(header: Header, memory: _Memory) -> Step:
 def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels) -> Step:
     if isinstance(state, SharedModels):
         if header.indicators:
-            memory = dataclasses.replace(memory, learning=None, subgroup_models=state)
+            further = *memory.further, _SubgroupModels(header.indicators, state)
+            memory = dataclasses.replace(memory, learning=None, further=further)
             if not header.question.proxies:  # whose bridges need a Census under each set of models
                 return _first_learning(header, memory)
         else:

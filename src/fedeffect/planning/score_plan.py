@@ -12,6 +12,7 @@ from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.bias_rule import EVIDENCE
 from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.subgroup_models import model_sets
 from fedeffect.messages.request import Header
 from fedeffect.messages.score import census
 from fedeffect.messages.score.plan import (
@@ -87,12 +88,13 @@ def score_plan(
     if not question.proxies:  # whose bridges are for all patients
         populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
+    numbers = {at: number for number, its in enumerate(model_sets(question, indicators)) for at in its}
     for at in unadjusted_subgroups(question):
         place = at - len(question.subgroups)
-        its = populations[place]
-        populations[place] = (
-            replace(its, has_indicator=True) if at in indicators else replace(its, is_barred=True)
-        )
+        if at in numbers:
+            populations[place] = replace(populations[place], has_indicator=True, family=numbers[at] or UNSET)
+        else:
+            populations[place] = replace(populations[place], is_barred=True)
 
     kinds = [question.outcome_type, *(outcome.kind for outcome in other_outcomes(question))]
     reaches = [encoding.outcome.reach, *(scaling.reach for scaling in encoding.others)]

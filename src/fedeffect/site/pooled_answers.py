@@ -1,6 +1,7 @@
 """A site's answer to each round after Profile, in a study that is estimated from the network's totals."""
 
 import dataclasses
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -37,7 +38,7 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.request import core_of, header_of, with_header
+from fedeffect.messages.request import Header, core_of, header_of, with_header
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
@@ -51,6 +52,7 @@ from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
+from fedeffect.study.roles import subgroup_families
 from fedeffect.study.table import Table
 
 
@@ -114,7 +116,12 @@ def answer(
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
         kind = header.question.outcome_type
         sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
-        return Draft(Message(), sums=sums)
+        return Draft(Message(), sums=sums, further_noise=_for_sharing(header))
+
+
+def _for_sharing(header: Header) -> float:
+    """The multiple of the noise at which all the families' models tell as much as one set does."""
+    return math.sqrt(len(subgroup_families(header.question))) if header.family else 1.0
 
 
 def _name(request: Message, cohort: EncodedCohort) -> str:
@@ -139,17 +146,18 @@ def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         return Draft(Message(), sums=sparse_learning.answer(asked, cohort.source, site))
     summed = learning.answer(asked, cohort)
     arrays = layout.zeros(pooled.open_shapes(request, site))
+    further_noise = summed.further_noise * _for_sharing(header_of(request))
     spoken = open_part(asked, site, cohort, limits)
     if spoken is None:
-        return Draft(Message({}, arrays), sums=summed.sums, further_noise=summed.further_noise)
+        return Draft(Message({}, arrays), sums=summed.sums, further_noise=further_noise)
     arrays |= {**spoken.summary.arrays, "spoke": np.ones(1, np.uint8)}
-    return Draft(Message({}, arrays), spoken.cells, spoken.parts, summed.sums, summed.further_noise)
+    return Draft(Message({}, arrays), spoken.cells, spoken.parts, summed.sums, further_noise)
 
 
 def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     """The array "own" is still exact. `disclosure.own_part` gives it its floor and noise."""
     asked = pooled.PooledScore.read(request)
-    request, given_subgroups = subgroup_models.separated(request)
+    request, *given_subgroups = subgroup_models.separated(request)
     question = asked.question
     encoded = cohort.encoded
     census = encoded.census
@@ -167,9 +175,10 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
     arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1
     arrays["lacks"][:] = _lacks(question, cohort)
-    for_subgroups = _subgroup_models(given_subgroups, cohort) if given_subgroups else None
-    if given_subgroups and not for_subgroups:
-        arrays["lacks"][list(header_of(given_subgroups).indicators)] = 1
+    for_subgroups = [_subgroup_models(each, cohort) for each in given_subgroups]
+    for measure in asked.plan.subgroups():
+        if measure.model_set is not None and not for_subgroups[measure.model_set]:
+            arrays["lacks"][measure.whom.subgroup] = 1
     own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
 
     bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None

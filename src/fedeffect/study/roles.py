@@ -134,12 +134,19 @@ def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], st
 
 
 @_remembered
-def unadjusted_subgroups(question: Question) -> list[int]:
-    """The places, by name, of the subgroups that the covariates do not decide."""
+def subgroup_families(question: Question) -> list[list[int]]:
+    """The places, by name, of the subgroups that the covariates do not decide, by their other columns."""
     derived = formulas(question)
     others = {name: formula for name, formula in derived.items() if name not in question.covariates}
-    tested = (parse_condition(condition).columns() for _, condition in sorted(question.subgroups.items()))
-    return [at for at, columns in enumerate(tested) if not sources(columns, others) <= {*question.covariates}]
+    families: dict[frozenset[str], list[int]] = {}
+    for at, (_, condition) in enumerate(sorted(question.subgroups.items())):
+        if columns := sources(parse_condition(condition).columns(), others) - {*question.covariates}:
+            families.setdefault(frozenset(columns), []).append(at)
+    return [*families.values()]
+
+
+def unadjusted_subgroups(question: Question) -> list[int]:
+    return sorted(at for family in subgroup_families(question) for at in family)
 
 
 def profile_sources(question: Question) -> list[str]:

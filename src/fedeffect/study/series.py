@@ -23,7 +23,7 @@ from fedeffect.study.omop.sections import set_in_words
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.pair import Pair
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
-from fedeffect.study.roles import reads, unadjusted_subgroups, uses
+from fedeffect.study.roles import reads, subgroup_families, uses
 from fedeffect.study.screens import Comparison, Document, check_keeps_arms, comparisons, is_screen
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert
@@ -292,7 +292,7 @@ def _noise(study: Study, variants: int) -> int | UnsetType:
 
     A column that both gives the outcome and picks patients is charged for each, so the variants count twice.
     They count half as much again if subgroups or modifiers add sums that each patient is in. Subgroups
-    that need models of their own add a quarter to all of it.
+    that need models of their own add a quarter to all of it, or half if they are on several columns.
     """
     read = uses(study.question())
     outcomes = {column for role, column in read if role in ("outcome", "follow_up")}
@@ -300,5 +300,5 @@ def _noise(study: Study, variants: int) -> int | UnsetType:
     charges = 1.5 if study.subgroups or study.modifiers else 1.0
     charges += not outcomes.isdisjoint(picking)
     usual = min(1 + charges * variants / _VARIANTS_PER_NOISE, 4 * min(charges, 2.0))
-    factor = min(int(usual * (1.25 if unadjusted_subgroups(study.question()) else 1.0)), MAX_NOISE)
+    factor = min(int(usual * (1 + min(len(subgroup_families(study.question())), 2) / 4)), MAX_NOISE)
     return factor if factor > 1 else UNSET

@@ -71,6 +71,7 @@ def test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged():
         return 1000
 
     assert rounds_answered() == 2 * MAX_ROUNDS
+    assert not ledger.fitting_would_overspend("ann", asked, Check(table, Policy()), family=1)
     ledger.charge("estimate", "ann", asked, Cost(outcome=0.4), Policy())
     assert database.rows("SELECT key FROM spending") == [("estimate",)]
     assert rounds_answered() == 2 * MAX_ROUNDS

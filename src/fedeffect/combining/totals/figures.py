@@ -101,11 +101,11 @@ class Pooled:
             arms = with_effects(arms, effects, measure.usual_effect, known)
         return arms
 
-    def given_subgroups(self) -> "Pooled":
-        """With the whole cohort's sums under the subgroups' models in place of the headline's."""
+    def given_subgroups(self, model_set: int) -> "Pooled":
+        """With the whole cohort's sums under this set of models in place of the headline's."""
 
         def renamed(parts: Mapping[str, Floats]) -> dict[str, Floats]:
-            return {name: parts.get(sealed.GIVEN_SUBGROUPS.get(name, name), parts[name]) for name in parts}
+            return {name: parts.get(sealed.given_subgroups(name, model_set), parts[name]) for name in parts}
 
         batches = [
             replace(each, sums=renamed(each.sums), variances=renamed(each.variances)) for each in self.batches

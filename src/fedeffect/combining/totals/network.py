@@ -271,7 +271,6 @@ class Network:
             Pooled(self.plan, batches, repeats),
             self.request.encoding,
             unlearned=unlearned_shares(self.request),
-            mixes_indicators=self.request.mixes_indicators,
         )
 
     def _allowing(self, left_out: Sequence[str], *, for_everyone: bool = True) -> Reading:

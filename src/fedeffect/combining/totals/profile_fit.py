@@ -72,16 +72,28 @@ class ProfileSums:
         return cls(reading, headline, features, scores, seen)
 
     def for_traits(self, traits: Collection[Trait]) -> "ProfileSums":
-        """Under the subgroups' models if any of these traits needs them, or else the headline's."""
+        """Under the models of all the subgroups if any of these traits needs some, or else the headline's.
+
+        Where one family's models would do, what the other subgroups clearly add is taken back, and spanned.
+        """
         subgroups = self.reading.totals.plan.subgroups()
-        read = (subgroups[each.source] for each in traits if each.column is None)
-        moves = [self.reading.by_other_subgroups(each) for each in read if each.whom.has_indicator]
-        given = ProfileSums.of(self.reading.given_subgroups, self.features) if moves else None
-        if given is None:
-            return self
-        below, above = given.headline.allowances
-        allowances = below + max(-min(moves), 0.0), above + max(*moves, 0.0)
-        return replace(given, headline=replace(given.headline, allowances=allowances))
+        read = [subgroups[each.source] for each in traits if each.column is None]
+        read = [each for each in read if each.whom.has_indicator]
+        given = ProfileSums.of(self.reading.given_subgroups(0), self.features) if read else None
+        if given is None or len({each.model_set for each in read}) > 1:
+            return given or self
+        return given._without(
+            self.reading.whole_of(read[0]).by_subgroups, *map(self.reading.by_other_subgroups, read)
+        )
+
+    def _without(self, move: float, *in_subgroups: float) -> "ProfileSums":
+        lowered = move / float(self.features.scales[0])
+        pull = self.scores.pull - lowered * self.scores.gram[0]
+        scores = replace(self.scores, pull=pull, centre=self.scores.centre - lowered)
+        spanned = [0.0, move, *(move - each for each in in_subgroups)]
+        below, above = self.headline.allowances
+        headline = replace(self.headline, allowances=(below - min(spanned), above + max(spanned)))
+        return replace(self, scores=scores, headline=headline)
 
     def places(self, traits: Collection[Trait]) -> list[int]:
         """Of the features that read only these traits, less those of blanks that next to nobody has."""

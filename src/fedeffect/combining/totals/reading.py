@@ -1,7 +1,9 @@
 """The effects that one set of batches gives, each with its allowance for bias."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import cache
 
 import numpy as np
 
@@ -47,7 +49,6 @@ class Reading:
     model_bias: float | None = None
     """For a site's own sums, which have no evidence of it: the network's, in standardised units."""
     unlearned: dict[int, float] = field(default_factory=dict)  # as `unlearned_shares` gives them
-    mixes_indicators: bool = False
 
     def contrast(self, measure: Measure) -> Contrast | None:
         found = self.while_followed(measure)
@@ -83,47 +84,46 @@ class Reading:
         else:
             scaling = self.encoding.outcome
             bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
-            bias += self.by_other_subgroups(measure) if measure.whom.has_indicator else self.by_subgroups
+            bias += self.by_other_subgroups(measure)
         allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
 
     def whole_of(self, measure: Measure) -> "Reading":
         """The reading whose headline has the same models as this measure."""
-        return self.given_subgroups if measure.whom.has_indicator else self
+        return self if measure.model_set is None else self.given_subgroups(measure.model_set)
 
     @cached_property
-    def given_subgroups(self) -> "Reading":
-        """Under the models that know every subgroup."""
-        if not self.totals.plan.has_subgroup_models:
-            return self
-        return replace(self, totals=self.totals.given_subgroups())
+    def given_subgroups(self) -> Callable[[int], "Reading"]:
+        """Under a set of the subgroups' models."""
+        return cache(lambda model_set: replace(self, totals=self.totals.given_subgroups(model_set)))
 
     @cached_property
     def by_subgroups(self) -> float:
-        """How far adjusting for the subgroups too would raise the headline, if that is beyond chance.
+        """How far adjusting for all the subgroups would raise the headline, if that is beyond chance.
 
         The data cannot tell whether their columns confound it, or follow from the treatment.
         """
         headline = self.totals.plan.headline
-        plain, given = self.totals.means(headline), self.given_subgroups.totals.means(headline)
-        if plain is None or given is None or plain is given:
+        if not headline.plan.model_sets:
+            return 0.0
+        plain, given = self.totals.means(headline), self.given_subgroups(0).totals.means(headline)
+        if plain is None or given is None:
             return 0.0
         control, treated = (given.values - plain.values).tolist()
         noise = math.sqrt(total(plain.noise + given.noise))
         return (treated - control) * (abs(treated - control) > _by_chance(plain, given) + _SURE * noise)
 
-    def by_other_subgroups(self, subgroup: Measure) -> float:
-        """How far its effect may rise without adjusting for the others, which may follow treatment.
-
-        Where its own move could be chance, it takes the whole cohort's.
-        """
-        part, arms = self.totals.part(f"unadjusted {subgroup.name}"), self.totals.means(subgroup)
-        plain, given = (each.totals.means(subgroup.plan.headline) for each in (self, self.given_subgroups))
-        if not (self.mixes_indicators and part and arms and plain and given):
+    def by_other_subgroups(self, measure: Measure) -> float:
+        """The same for any measure. Where a subgroup's own move could be chance, it takes the cohort's."""
+        whole, part = self.whole_of(measure), self.totals.part(f"adjusted {measure.name}")
+        if not (part and (arms := self.totals.means(measure))):
+            return whole.by_subgroups
+        plain, given = (each.totals.means(measure.plan.headline) for each in (whole, self.given_subgroups(0)))
+        if not (plain and given):
             return 0.0
         move, noise = (np.append(part.values, np.sqrt(part.variances)) / arms.denominators[0]).tolist()
-        chance = _by_chance(plain, given) * arms.standard_error() / given.standard_error()
-        return float(move) if abs(move) > chance + _SURE * noise else -self.by_subgroups
+        chance = _by_chance(plain, given) * arms.standard_error() / plain.standard_error()
+        return float(move) if abs(move) > chance + _SURE * noise else whole.by_subgroups
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""

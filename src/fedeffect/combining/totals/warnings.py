@@ -80,7 +80,7 @@ def _by_subgroups(network: Network) -> Iterator[str]:
         yield (
             f"Adjusting for the subgroups too would move the effect by {move:+.2g}, and its interval "
             "allows for that. If their columns are recorded before treatment, add them to `covariates`. "
-            "If one is recorded later, drop its subgroup, which can distort the others."
+            "If one is recorded later, drop its subgroup."
         )
 
 

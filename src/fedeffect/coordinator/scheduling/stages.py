@@ -42,12 +42,13 @@ from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger, Request, Unavailable
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import StudyError
+from fedeffect.study.roles import subgroup_families
 from fedeffect.wire.api import PROTOCOL
 from fedeffect.wire.study_api import SiteCount
 
 log = logging.getLogger(__name__)
 
-MAX_ROUNDS = 100  # stops a planner that never ends; far more than any study needs
+MAX_ROUNDS = 100  # stops a planner that never ends; far more than one set of models needs
 
 _closing: ContextVar[tuple[float, int, int]] = ContextVar("closing")
 """For the log: when this task began to close a round, how many sites had answered, and how many had not."""
@@ -170,8 +171,8 @@ class Stages:
                 await self._count(active, round, participants, closing)
             elif round.final:
                 await self._publish(active, round, participants, closing)
-            elif round.number - active.stage.planned_after >= MAX_ROUNDS:
-                raise ComputeError(f"the planner asked for more than {MAX_ROUNDS} rounds")
+            elif round.number - active.stage.planned_after >= (most := _most_rounds(active)):
+                raise ComputeError(f"the planner asked for more than {most} rounds")
             else:
                 files, missed = rounds.summaries(participants), rounds.missed(round, participants)
                 if round.asked is None:  # the planner learns who missed a round from who was asked
@@ -491,3 +492,7 @@ class Stages:
 
 def _age_s(active: ActiveStudy) -> float:
     return round(now() - active.born, 3)
+
+
+def _most_rounds(active: ActiveStudy) -> int:
+    return MAX_ROUNDS * max(len(subgroup_families(active.study.question())), 1)

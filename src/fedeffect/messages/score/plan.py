@@ -91,7 +91,9 @@ class PopulationPlan(Struct, frozen=True):
     estimand: Estimand
     subgroup: int | None = None
     has_indicator: bool | UnsetType = UNSET
-    """Whether it is a subgroup that the covariates do not decide, which the second set of models scores."""
+    """Whether it is a subgroup that the covariates do not decide, so that further models score it."""
+    family: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
+    """The number of that set of models, unless it is 0."""
     is_barred: bool | UnsetType = UNSET
     """Whether those models leave it out since it decides the treatment. It then has no effect."""
 
@@ -234,8 +236,10 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         return bool(self.time_scale)
 
     @property
-    def has_subgroup_models(self) -> bool:
-        return any(each.has_indicator for each in self.populations)
+    def model_sets(self) -> range:
+        """The numbers of the sets of models that read subgroups' indicators."""
+        numbers = {each.family or 0 for each in self.populations if each.has_indicator}
+        return range(len(numbers and numbers | {0}))
 
     def subgroups(self) -> list["Measure"]:
         return [each for each in self.measures()[: len(self.populations)] if each.whom.subgroup is not None]
@@ -292,11 +296,10 @@ class Measure:
         """Whether it is the headline again, for another estimand."""
         return self.population > 0 and self.whom.subgroup is None
 
-    @cached_property
-    def shares_models(self) -> bool:
-        """Whether it is a subgroup whose models have other subgroups' indicators too."""
-        indicators = sum(bool(each.has_indicator) for each in self.plan.populations)
-        return bool(self.whom.has_indicator) and indicators > 1
+    @property
+    def model_set(self) -> int | None:
+        """Which of the plan's `model_sets` scores it, or None for the headline's models."""
+        return (self.whom.family or 0) if self.whom.has_indicator else None
 
     @property
     def is_risk(self) -> bool:

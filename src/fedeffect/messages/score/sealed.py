@@ -56,11 +56,9 @@ UNLIKELY, AGAINST_ODDS = range(2)
 them who were in it all the same. The part "unrecorded" does so for the chance of a recorded outcome."""
 
 OF_PROFILES = ("gram", "pull", "meat", "unlikely")
-GIVEN_SUBGROUPS = {
-    name: f"{name} given subgroups"
-    for name in ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded", *OF_PROFILES)
-}
-"""The whole cohort's parts that are sent again under the subgroups' models, and their names then."""
+GIVEN_SUBGROUPS = ("means 0.0", "effects 0.0", "evidence", "tails", "unrecorded", *OF_PROFILES)
+"""The whole cohort's parts that are sent again under each set of the subgroups' models. Only set 0 has the
+profiles', which could not bear the noise of being sent more often."""
 
 _EXPECTED_NOISE = 0.25  # of the noise on an arm, since a predicted effect is far smaller than an outcome
 _CHECK_NOISE = 5.0  # patients, for a count that only a diagnostic reads
@@ -102,6 +100,11 @@ def part(name: str, noise: ArrayLike, needs: tuple[int, ...] = ARMS) -> Part:
     return Part(name, deviations.shape, units, deviations, needs)
 
 
+def given_subgroups(name: str, model_set: int) -> str:
+    """A part's name under this set of models."""
+    return f"{name} given subgroups{model_set or ''}" if name in GIVEN_SUBGROUPS else name
+
+
 def subgroup_counts(subgroup: int) -> tuple[int, ...]:
     """The places of each arm's patients inside a subgroup, and then of those outside it."""
     start = len(ARMS) + 4 * subgroup
@@ -140,11 +143,13 @@ def score_layout(plan: ScorePlan) -> Layout:
     parts += _tails(plan)
     parts += _shared(plan)
     parts += _profiles(plan)
-    if plan.has_subgroup_models:
+    for model_set in plan.model_sets:
         again = {*GIVEN_SUBGROUPS}
         if plan.headline.whom.estimand != "overlap":  # no other population depends on the models
             again.remove("gram")
-        parts += [_given_subgroups(each, plan) for each in parts if each.name in again]
+        if model_set:
+            again -= {*OF_PROFILES}
+        parts += [_again(each, plan, model_set) for each in parts if each.name in again]
     if plan.shares:
         parts.append(part("table", table_noise(plan)))
     if not plan.is_own:
@@ -154,12 +159,17 @@ def score_layout(plan: ScorePlan) -> Layout:
     return Layout(tuple(parts), count_total(plan), *_count_noise(plan))
 
 
-def _given_subgroups(first: Part, plan: ScorePlan) -> Part:
-    """The means only serve a comparison, so a small study spends less privacy on them than on the first."""
+def _again(first: Part, plan: ScorePlan, model_set: int) -> Part:
+    """The families' sets share one allowance of privacy.
+
+    The means only serve a comparison, so a small study spends less privacy on them than on the first.
+    """
     headline = plan.headline
-    least = DETAIL * LEAST_NOISE * headline.usual_weight / headline.score_noise
-    factor = max(float(least.max()), 1.0) if first.name.startswith("means") else 1.0
-    return part(GIVEN_SUBGROUPS[first.name], factor * floats(first.noise), first.needs)
+    factor = math.sqrt(len(plan.model_sets) - 1) if model_set else 1.0
+    if first.name.startswith("means"):
+        least = factor * DETAIL * LEAST_NOISE * headline.usual_weight / headline.score_noise
+        factor = max(float(least.max()), 1.0)
+    return part(given_subgroups(first.name, model_set), factor * floats(first.noise), first.needs)
 
 
 def narrowed(wide: Part, plan: ScorePlan) -> Part:
@@ -252,8 +262,8 @@ def _parts(measure: Measure) -> Iterator[Part]:
         return
     if plan.is_own:  # whose rows the site has stated already
         return
-    if measure.shares_models:  # what the headline's models would add to the sum of its effects
-        yield part(f"unadjusted {measure.name}", [measure.evidence_noise], needs)
+    if measure.model_set:  # what adjusting for the other subgroups too would add to the sum of its effects
+        yield part(f"adjusted {measure.name}", [measure.evidence_noise], needs)
     count = measure.count_noise
     if subgroup is not None:
         yield part(f"tails {measure.name}", np.tile(2 * count, (len(TAILS) - 1, 1)), needs)

@@ -98,7 +98,7 @@ def score_vectors(
     features: EffectFeatures | None = None,
     bridges: SiteBridges | None = None,
     covariates: Basis | None = None,
-    for_subgroups: SubgroupModels | None = None,
+    for_subgroups: Sequence[SubgroupModels | None] = (),
 ) -> list[Vector]:
     """The exact sums in each plan's layout. They are the network's, and then perhaps the site's own.
 
@@ -110,7 +110,7 @@ def score_vectors(
     other_risks = None
     if censoring and covariates and any(each.outcome and each.has_model for each in plans[0].measures()):
         other_risks = OtherRisks.fit(plans[0], cohort, models, covariates, {(): censoring, **apart})
-    given_subgroups = _subgroup_scorer(plans[0], for_subgroups) if for_subgroups else None
+    scorers = [each and _subgroup_scorer(plans[0], each) for each in for_subgroups]
 
     def of_block(start: int, stop: int) -> list[Named]:
         block = cohort.block(start, stop)
@@ -123,16 +123,16 @@ def score_vectors(
         needed = {end: apart[end].retention(block, fitted.means, leaving) for end, leaving in block.leaving}
         scored, main_needs = _scored(plans[0], block, fitted, censoring, bridges)
         needed |= main_needs
-        given = given_subgroups(scored, start, stop) if given_subgroups else None
+        given = [again(scored, start, stop) if again else None for again in scorers]
         sums = []
         for plan in plans:
             its = _retained(scored, censoring, weighting[plan], needed) if censoring else scored
-            sums.append(added(_block_sums(plan, encoding, its, given or its)))
+            sums.append(added(_block_sums(plan, encoding, its, [each or its for each in given])))
         for measure, by_kind in other_risks.sums(block, read, fitted, scored.whole) if other_risks else ():
             sums[0] = added([sums[0], _named(measure, by_kind)])
         of_profiles: list[Named] = [{}, {}]
         if features and not plans[0].is_rehearsal:
-            of_profiles = _profile_sums(plans, features, losses.unknown_traits, scored, given)
+            of_profiles = _profile_sums(plans, features, losses.unknown_traits, scored, *given[:1])
         return [*sums, *of_profiles]
 
     sums: list[Named] = [{}] * (len(plans) + 2)
@@ -146,8 +146,8 @@ def score_vectors(
         parts = _parts(plan, encoding, summed_up, losses.odd_columns, limits)
         if features:
             parts |= profile_parts(plan, sums[-1])
-        if features and plan.has_subgroup_models:
-            parts |= {sealed.GIVEN_SUBGROUPS[name]: parts[name] for name in sealed.OF_PROFILES}
+        if features and plan.model_sets:
+            parts |= {sealed.given_subgroups(name, 0): parts[name] for name in sealed.OF_PROFILES}
             parts |= profile_parts(plan, sums[-2])
         if censoring:
             parts |= _hazard_parts(plan, summed_up, censoring)
@@ -167,9 +167,9 @@ def _profile_sums(
     features: EffectFeatures,
     unknown: Sequence[Trait],
     scored: _Scored,
-    given: _Scored | None,
+    given: _Scored | None = None,
 ) -> list[Named]:
-    """Under the headline's models, and under the subgroups', which a site's own plan takes."""
+    """Under the headline's models, and under those of all the subgroups, which a site's own plan takes."""
     bins = bins_of(features, scored.block, unknown)
 
     def under(its: _Scored, wanted: Sequence[ScorePlan]) -> Named:
@@ -258,18 +258,22 @@ def _uncensored(plan: ScorePlan, block: Block, fitted: Fitted) -> Modelled:
     return Modelled(means, residual * block.known, block.known / chance)
 
 
-def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored, given: _Scored) -> Iterator[Named]:
-    """`given` is under the models that know every subgroup."""
+def _block_sums(
+    plan: ScorePlan, encoding: Encoding, scored: _Scored, given: Sequence[_Scored]
+) -> Iterator[Named]:
+    """`given` is under each set of the subgroups' models."""
+    by_models: dict[int | None, _Scored] = dict([(None, scored), *enumerate(given)])
     block = scored.block
     rows = scored.rows
     fitted = scored.fitted
     measures = plan.measures()
     populations = len(plan.populations)
     for measure in measures[:populations]:
-        yield _named(measure, _main_sums(measure, given if measure.whom.has_indicator else scored))
-        if measure.shares_models:
-            moves = (_effects(scored) - _effects(given)) * block.subgroups[measure.whom.subgroup]
-            yield _named(measure, {"unadjusted": _evidence(measure, rows, moves[None])})
+        yield _named(measure, _main_sums(measure, by_models[measure.model_set]))
+        if measure.model_set:
+            moves = _effects(given[0]) - _effects(given[measure.model_set])
+            moves *= block.subgroups[measure.whom.subgroup]
+            yield _named(measure, {"adjusted": _evidence(measure, rows, moves[None])})
     for other, sums in other_sums(
         measures[populations:], scored.whole, block.others, block.at_risk, scored.retentions
     ):
@@ -277,16 +281,18 @@ def _block_sums(plan: ScorePlan, encoding: Encoding, scored: _Scored, given: _Sc
 
     yield _model_checks(plan, scored)
     yield tail_sums(plan, encoding, block, scored.untrimmed, fitted.described)
-    if plan.has_subgroup_models:
-        again = _model_checks(plan, given)
-        again |= _named(plan.headline, modelled_means(plan.headline, given.rows, given.outcome))
-        yield {renamed: again[name] for name, renamed in sealed.GIVEN_SUBGROUPS.items() if name in again}
+    for model_set, its in zip(plan.model_sets, given, strict=False):
+        again = _model_checks(plan, its)
+        again |= _named(plan.headline, modelled_means(plan.headline, its.rows, its.outcome))
+        names = again.keys() & sealed.GIVEN_SUBGROUPS
+        yield {sealed.given_subgroups(name, model_set): again[name] for name in names}
     if plan.is_own:
         members = rows.members * rows.share_within(plan.headline.most_rows)
         yield {"expected": masked_sums(rows.inside[None], members * fitted.expected)}
         return
     if len(plan.subgroups()) > 1:
-        yield {"shared": shared_sums(plan, block, (rows, scored.outcome), (given.rows, given.outcome))}
+        errors = {at: (each.rows, each.outcome) for at, each in by_models.items()}
+        yield {"shared": shared_sums(plan, block, errors)}
     if plan.is_survival:
         yield {"time at risk": crude_sum(plan, rows, block.outcome)}
         yield {"last seen": _last_seen(plan, rows, block.outcome)}
@@ -377,7 +383,7 @@ def _parts(
         }
         for kind, centre in centres.items():
             first = f"{kind} {measure.name}"
-            for name in sums.keys() & {first, sealed.GIVEN_SUBGROUPS.get(first, first)}:
+            for name in sums.keys() & {first, *(sealed.given_subgroups(first, at) for at in plan.model_sets)}:
                 entries = ratio_part(sums[name], centre, measure, limits)
                 parts[name] = entries[sealed.OF_ONE_RATIO] if kind == "effects" else entries
         if (name := f"left out {measure.name}") in sums:

@@ -1,5 +1,6 @@
 """The covariance of two subgroups' effects, which comes from the patients who are in both."""
 
+from collections.abc import Mapping
 from itertools import combinations
 
 import numpy as np
@@ -22,16 +23,20 @@ def _gain(plan: ScorePlan) -> float:
     return whole.GRAM_LIMIT / min(furthest, _LARGEST * usual)
 
 
-def shared_sums(plan: ScorePlan, block: Block, *by_models: tuple[WeightedRows, Modelled]) -> Whole:
-    """The rows come under the headline's models, and then under those with the subgroups' indicators."""
+def shared_sums(
+    plan: ScorePlan, block: Block, by_models: Mapping[int | None, tuple[WeightedRows, Modelled]]
+) -> Whole:
+    """The rows come under each `Measure.model_set`."""
     gain = _gain(plan)
     furthest = floats([[measure.furthest.max()] for measure in plan.subgroups()])
     most = np.minimum(furthest * gain, whole.GRAM_LIMIT).astype(np.int16)
-    everyone = by_models[0][0]
-    errors = floats([rows.weights * outcome.recorded * outcome.residual for rows, outcome in by_models])
+    everyone = by_models[None][0]
+    errors = floats(
+        [rows.weights * outcome.recorded * outcome.residual for rows, outcome in by_models.values()]
+    )
     errors *= everyone.of_own_arm(floats([-gain, gain]))
     steps = np.rint(errors.clip(-whole.GRAM_LIMIT, whole.GRAM_LIMIT)).astype(np.int16)
-    steps = steps[[int(bool(measure.whom.has_indicator)) for measure in plan.subgroups()]]
+    steps = steps[[[*by_models].index(measure.model_set) for measure in plan.subgroups()]]
     by_subgroup = everyone.by_patient(block.subgroups * steps).clip(-most, most)
     return whole.gram(by_subgroup.astype(np.int16, copy=False))[np.triu_indices(len(most), 1)]
 

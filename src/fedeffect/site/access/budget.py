@@ -113,18 +113,27 @@ class Budget:
                 connection.execute("DELETE FROM spending WHERE key = ?", [fitting])
                 connection.execute("DELETE FROM accounted WHERE study GLOB ?", [fitting + "*"])
 
-    def charge_fitting(self, key: str, analyst: str, question: Question, policy: Policy) -> None:
+    def charge_fitting(
+        self, key: str, analyst: str, question: Question, policy: Policy, family: int = 0
+    ) -> None:
         """Records a round that fits the models, since a coordinator may never ask for the estimate."""
         fitting = _fitting_key(question)
         if not self._database.value("SELECT 1 FROM spending WHERE key = ?", fitting):
             self._enter(fitting, analyst, _sums(question, PLANNING, policy))
-        self._database.change("INSERT OR IGNORE INTO accounted VALUES (?)", fitting + key, durable=False)
+        self._database.change(
+            "INSERT OR IGNORE INTO accounted VALUES (?)", f"{fitting} {family} {key}", durable=False
+        )
 
-    def fitting_would_overspend(self, analyst: str, question: Question, check: Check) -> bool:
-        """The first round is judged as the whole study would be, and later ones by their number."""
-        fitting = _fitting_key(question)
-        rounds = self._database.value("SELECT count(*) FROM accounted WHERE study GLOB ?", fitting + "*")
-        if rounds:
+    def fitting_would_overspend(
+        self, analyst: str, question: Question, check: Check, family: int = 0
+    ) -> bool:
+        """The first round is judged as the whole study would be, and later ones by their number.
+
+        Those for the models of each `family` of subgroups are counted apart.
+        """
+        fitting, count = _fitting_key(question), "SELECT count(*) FROM accounted WHERE study GLOB ?"
+        if self._database.value(count, fitting + "*"):
+            rounds = self._database.value(count, f"{fitting} {family} *")
             return rounds >= _MOST_ROUNDS and analyst not in check.policy.approval.trusted
         return self.would_overspend(fitting, analyst, question, check)
 

@@ -182,7 +182,8 @@ class Gate:
         if sent.cost and not Noise(answer.limits).is_off:
             self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy)
         elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:
-            self._budget.charge_fitting(answer.key, answer.task.owner, question, policy)
+            family = header_of(answer.request).family
+            self._budget.charge_fitting(answer.key, answer.task.owner, question, policy, family)
         return answer
 
     def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:

@@ -445,7 +445,7 @@ class Responder:
             if is_kept:
                 return kept
             if header.step not in ("profile", "score") and self._budget.fitting_would_overspend(
-                task.owner, study, check()
+                task.owner, study, check(), header.family
             ):
                 self._await_approval(task, study)
             stack.enter_context(aside())
