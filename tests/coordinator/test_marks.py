@@ -66,8 +66,10 @@ async def test_an_old_disk_that_reported_a_loss_serves_once_it_has_caught_up(tmp
     async with running(home) as (store, call):
         with pytest.raises(ledger.Unavailable, match="lost records"):
             await call()
+        assert not await store.scan("marks/first/found/")
         await store.create(*DECISION)
         assert await call(mark) == mark
+        assert len(await store.scan("marks/first/found/")) == 1
 
 
 async def test_an_old_disks_report_of_a_loss_does_not_stop_the_latest_disk(tmp_path):

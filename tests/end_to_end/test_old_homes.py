@@ -691,8 +691,8 @@ def test_a_renewal_that_a_restore_lost_is_not_listed_as_expired(stack, monkeypat
     assert standing() == "valid"
 
 
-@pytest.mark.xfail(strict=True, reason="latest_disks_in_turn_are_set_aside: an old majority overrules it")
-def test_disks_that_know_of_a_loss_do_not_set_the_latest_one_aside(stack, study):
+@pytest.mark.parametrize("others_restart", [False, True])
+def test_disks_that_know_of_a_loss_do_not_set_the_latest_one_aside(stack, study, others_restart):
     machines = Machines(stack, names := ["c1", "c2", "c3"])
     machines.await_coordinators(*names)
     for name in names:
@@ -701,15 +701,28 @@ def test_disks_that_know_of_a_loss_do_not_set_the_latest_one_aside(stack, study)
     mark = {"Fedeffect-Mark": KeptMark(Home(Path("ada"))).text}
     for name in names:
         machines.kill(name)
-    shutil.copytree("c1", "latest")
     for name in names:
+        shutil.copytree(name, f"{name}.latest")
         put_back(machines, name)
     eventually(lambda: all("lost records" in str(ask(machines, name, path, headers=mark)) for name in names))
-    shutil.rmtree("c1.old")
-    Path("latest").rename("c1.old")
-    put_back(machines, "c1")
+
+    def put_back_latest(name):
+        shutil.rmtree(f"{name}.old")
+        Path(f"{name}.latest").rename(f"{name}.old")
+        put_back(machines, name)
+
+    for name in names[1:] * others_restart:
+        machines.kill(name)
+    put_back_latest("c1")
+    for name in names[1:] * others_restart:
+        machines.start(name)
     eventually(lambda: (said := ask(machines, "c1", path))[0] == 200 or "lost records" in str(said))
     assert not any(Path("c1/data/ledger").glob("set-aside-*"))
+    put_back_latest("c2")
+    eventually(lambda: (said := ask(machines, "c2", path))[0] == 200 or "different histories" in str(said))
+    put_back_latest("c3")
+    eventually(lambda: all(ask(machines, name, path, headers=mark)[0] == 200 for name in names))
+    assert not any(Path().glob("c?/data/ledger/set-aside-*"))
 
 
 def test_coordinators_serve_though_only_some_name_etcd(stack, study):

@@ -143,6 +143,23 @@ def test_nor_do_they_once_the_authority_has_been_replaced(newcomers):
     simulate(scenario, 0, sizes=(3,))
 
 
+def test_what_was_counted_on_an_old_disk_is_not_written_to_the_history_that_overrules_it():
+    async def scenario(world):
+        _, alone = await grown(world)
+        world.event_hooks.clear()
+        world.network.cut.update((one, other) for one in THREE for other in THREE if "a" in (one, other))
+        (a := world.machines["a"]).veterans = ONE
+        swap(a, alone)
+        await eventually(world, a, lambda run: run.ledger.view(), 40)
+        world.network.cut.clear()
+        await until_voting(world, THREE, 20)
+        assert not a.set_aside
+        with pytest.raises(Unavailable, match="starting afresh"):
+            await a.run.ledger.create("count", b"")
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 @pytest.mark.parametrize("power_cut", [False, True])
 def test_an_old_disk_that_has_served_alone_gives_way_and_keeps_what_it_wrote(power_cut):
     async def scenario(world):

@@ -12,8 +12,13 @@ from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.tasks import pages
 from fedeffect.ledger.term import fetch
+from fedeffect.ledger.timeline import era_of, leads_to, loss_prefixes
 
 BUCKETS_A_PAGE = 16  # by judgement: fewer round trips, against the size of each reply
+KEPT = (
+    "their ledger has lost records that it had acknowledged, so this data folder keeps its own; put their "
+    "latest disks back too, or back this one up and restore that"
+)
 
 
 class BucketHashes(Request[bytes], frozen=True):
@@ -43,9 +48,13 @@ class CatchUp:
         self._drop: list[str] = []
         self._add: list[bytes] = []
         self._lost: list[str] = []
+        self._losses: set[str] = set()
+        """The keys, new to this store, that report a loss or take one back."""
+        self._prefixes = loss_prefixes(era_of(epoch.timeline))
         self.installing = False
         self.first_dropped = math.inf
-        """The position of the earliest record that the install takes away."""
+        """The position of the earliest record that the install takes away. If it leaves a history, that is
+        the first, since whatever was counted there is wrong too."""
 
     async def run(self, note_progress: Callable[[], None]) -> None:
         await self._copies.spare()
@@ -59,12 +68,18 @@ class CatchUp:
             await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         self._copies.wanted.update(dict.fromkeys(self._lost))
         if self._drop and self._store.origin.timeline != self._origin.timeline:
+            if self._donors_lack_records():
+                raise Unavailable(KEPT)
             await self._disk.set_aside()
-        self.first_dropped = min(
-            (self._store.rows.position_of(key) or 0 for key in self._drop), default=math.inf
-        )
+        dropped = (self._store.rows.position_of(key) or 0 for key in self._drop)
+        goes_on = leads_to(self._store.origin.timeline, self._origin.timeline)
+        self.first_dropped = min(dropped, default=math.inf) if goes_on else 1
         self.installing = True
         await self._disk(self._store.install, self._nonce, self._origin, self._drop, self._add)
+
+    def _donors_lack_records(self) -> bool:
+        lost, found = self._prefixes
+        return any(key.replace(lost, found) not in self._losses for key in self._losses)
 
     async def _copy_buckets(self, buckets: tuple[int, ...]) -> None:
         indexes = await self._mesh.ask_all(self._donors, Index(self._nonce, buckets))
@@ -74,6 +89,7 @@ class CatchUp:
         add = {key: fingerprint for key, fingerprint in want.items() if have.get(key) != fingerprint}
         self._drop += drop
         self._add += add.values()
+        self._losses.update(key for key in add if key.startswith(self._prefixes))
 
         staged = await self._disk(self._store.staged, buckets)
         records = {r.key: r for r in staged if add.get(r.key) == r.fingerprint()}

@@ -80,7 +80,7 @@ class Ledger(Protocol):
 
     @property
     def has_retracted(self) -> bool:
-        """Whether it has dropped a record that a view of this run held, on leaving a wrong history.
+        """Whether it has left a wrong history, or dropped a record, that a view of this run held.
 
         It then takes no write until it is opened again.
         """

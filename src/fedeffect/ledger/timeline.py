@@ -41,6 +41,12 @@ def era_of(timeline: Timeline) -> str:
     return restores[-1] if restores else FIRST_ERA
 
 
+def loss_prefixes(era: str) -> tuple[str, str]:
+    """A key under the first says that this history lacks an acknowledged record. The same under the second
+    takes that back."""
+    return f"marks/{era}/lost/", f"marks/{era}/found/"
+
+
 def last_fork(timeline: Timeline) -> str:
     return Fork.parse(timeline[-1]).name if timeline[1:] else FIRST_ERA
 

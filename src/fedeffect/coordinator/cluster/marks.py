@@ -6,6 +6,7 @@ mark that sums up the `history` so far, and members send their last mark back.
     marks/ERA/secret   seals the marks, so that a member can neither read one nor make one up
     marks/ERA/notice   goes with each mark, for a ledger that has gone back to before the secret was made
     marks/ERA/lost/HASH     a mark that showed a loss, so nobody serves while the ledger lacks its records
+    marks/ERA/found/HASH    it has them now. Until then, no disk with other records gives way to this ledger
     marks/ERA/RANK/notice   that of an era that has gone, which the next restore must outrank
 
 A restore begins a new era, in which the marks of earlier ones mean nothing.
@@ -28,15 +29,15 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import DiskFull, Ledger, Unavailable, View
-from fedeffect.ledger.timeline import FIRST_ERA
+from fedeffect.ledger.timeline import FIRST_ERA, loss_prefixes
 
 log = logging.getLogger(__name__)
 
 CHECKED_MARKS = 4096  # by judgement; members that call together hold the same few
 LOST = (
     "the ledger has lost records that it had acknowledged, so most coordinators' disks must be old; "
-    "stop them all and put the latest ones back, or restore a backup. A later disk that was started beside "
-    "these is now a backup, named `set-aside-*` in its data folder"
+    "put the latest ones back, or restore a backup. A later disk that was started before the loss showed "
+    "is now a backup, named `set-aside-*` in its data folder"
 )
 
 
@@ -47,10 +48,13 @@ class Marks:
         self._mark: Mark | None = None
         self._history, self._loading = History("", list_prefix), asyncio.Lock()
         self._prefix, self._notice = "", b""
+        self._loss_prefixes = loss_prefixes(ledger.era)
         self._cipher: AESSIV | None = None
         self._checked: LRUCache[tuple[str, str], bool] = LRUCache(CHECKED_MARKS)
         self._position, self._latest = 0, ""
         self._lost: set[Mark] = set()
+        self._found: set[str] = set()
+        """The keys that are still to be written, of losses that have been made good."""
 
     async def check(self, text: str | None) -> None:
         """Raises `Unavailable` if this mark, or any other, has shown a loss."""
@@ -67,13 +71,20 @@ class Marks:
                 await self._judge(mark)
             self._checked[case] = True
         self.latest()
+        for key in sorted(self._found):
+            with suppress(DiskFull):
+                await self._ledger.create(key, b"")
 
     def latest(self) -> str:
         """The mark for an answer, if this era has one. Raises `Unavailable` once a loss is known."""
         if self._cipher and (view := self._ledger_cache.view).position > self._position:
-            reported = (msgpack.decode(value, type=Mark) for _, value in view.scan(self._prefix + "lost/"))
+            lost, found = self._loss_prefixes
+            reported = {key: msgpack.decode(value, type=Mark) for key, value in view.scan(lost)}
             # An old disk may have missed a record, and have reported that as it caught up with the others.
-            self._lost = {mark for mark in (*self._lost, *reported) if not self._history.has(mark, view)}
+            marks = *self._lost, *reported.values()
+            self._lost = {mark for mark in marks if not self._history.has(mark, view)}
+            made_good = {key.replace(lost, found) for key, mark in reported.items() if mark not in self._lost}
+            self._found = {key for key in made_good if view.get(key) is None}
             self._history.read(view)
             is_noted = not self._history.missing_start(self._ledger.fork)
             if is_noted and (mark := self._history.mark()) and mark != self._mark:
@@ -103,7 +114,7 @@ class Marks:
                     await (history := History(prefix, self._list_prefix)).load(view)
                     self._prefix, self._cipher, self._history = prefix, AESSIV(secret), history
                     self._notice, self._mark, self._latest = self._eras.repeat(notice), None, ""
-                    self._position, self._lost = 0, set()
+                    self._position, self._lost, self._loss_prefixes = 0, set(), loss_prefixes(era)
         return self._cipher
 
     async def _note_start(self) -> None:
@@ -143,7 +154,7 @@ class Marks:
         log.error(LOST, extra={"record": mark.key})
         self._lost.add(mark)
         self._position = 0  # so that `latest` looks for it in the present view
-        await self._ledger.create(f"{self._prefix}lost/{sha256(value := msgpack.encode(mark))}", value)
+        await self._ledger.create(self._loss_prefixes[0] + sha256(value := msgpack.encode(mark)), value)
 
 
 async def is_in_copy(text: str, view: View, era: str, list_prefix: str) -> bool:
