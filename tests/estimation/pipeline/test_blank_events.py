@@ -226,3 +226,16 @@ def test_blank_times_are_found_in_a_narrow_cohort_of_a_large_table():
     )
     (refusal,) = run(sites, outcome="event", cohort="rare", **SURVIVAL).non_contributors
     assert "gives no time" in refusal.reason
+
+
+@pytest.mark.parametrize("is_for_the_dead", [False, True])
+def test_a_common_secondary_outcome_may_be_blank_at_random_beside_deaths(is_for_the_dead):
+    sites, random = followed(), np.random.default_rng(0)
+    for site in sites.values():
+        fell, is_blank = random.random((2, ROWS)) < [[0.8], [0.3]]
+        is_blank |= (site["other"] == 1) & (is_for_the_dead and site is sites["site_0"])
+        site["fell"] = np.where(is_blank, np.nan, fell)
+        site["to_fall"] = np.where(is_blank, np.nan, np.ceil(site["time"] / (1 + fell)))
+    plan = FOLLOW_UP | {"competing": "other", "times": {"fell": "to_fall"}}
+    found = refusals(sites, outcome="event", secondary_outcomes=["fell"], **SURVIVAL | {"follow_up": plan})
+    assert list(found) == ["site_0"] * is_for_the_dead

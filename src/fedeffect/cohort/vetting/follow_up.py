@@ -33,8 +33,8 @@ class _Endings:
     batch: Batch
     time: Floats
     event: Mask
-    competing: Mask
-    unknown: Mask  # neither is known to have happened, and the event is blank
+    competing: Mask  # which may have come after the event
+    known: Mask  # whether the event happened
 
 
 def check(inquiry: Inquiry, plan: FollowUp) -> None:
@@ -101,8 +101,8 @@ def _check_outcome(inquiry: Inquiry, plan: FollowUp) -> None:
     found = []
     for batch in inquiry.batches({plan.time, *event.columns(), *(competing.columns() if competing else ())}):
         holds, known = event.evaluate(batch.columns)
-        other = competing.evaluate(batch.columns).holds & ~holds if competing else np.zeros_like(holds)
-        found.append(_Endings(batch, np.asarray(batch.columns[plan.time]), holds, other, ~known & ~other))
+        other = competing.evaluate(batch.columns).holds if competing else np.zeros_like(holds)
+        found.append(_Endings(batch, np.asarray(batch.columns[plan.time]), holds, other, known))
     if not found:
         return
     _check_blank_events(inquiry, plan, found)
@@ -133,7 +133,7 @@ def _check_blank_events(inquiry: Inquiry, plan: FollowUp, found: list[_Endings])
         ended += each.batch.patients(early)
         for column in columns:
             unknown[column] += each.batch.patients(
-                early & each.unknown & is_blank(each.batch.columns[column])
+                early & ~each.known & ~each.competing & is_blank(each.batch.columns[column])
             )
     for column in (name for name in columns if inquiry.entry(name).blank != "none"):
         about = "blank events", column, outcome, plan
@@ -175,14 +175,17 @@ def _check_times(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) -> Non
     time = np.concatenate([each.time for each in found])
     event = np.concatenate([each.event for each in found])
     competing = np.concatenate([each.competing for each in found])
-    eventless = ~event & ~competing & ~np.concatenate([each.unknown for each in found])
+    known = np.concatenate([each.known for each in found])
+    eventless = ~event & ~competing & known
     count = Batch(keys, {}, cohort).patients
     if inquiry.is_enough(count(time < 0), "negative", about, least=count(time > 0)):
         finding = f"gives mostly negative times in {plan.time!r}"
         raise asking(column, finding, "Subtract its dates the other way round.", "checked", True)
     for had, ending, lacking, gap in (
         ("the event", event, ~(time >= 0), _UNTIMED_GAP),
+        # A blank event may hide one that came first, so those rows are judged only among all who died.
         ("the competing event", competing, ~(time >= 0), _UNTIMED_GAP),
+        ("the competing event first", competing & ~event & known, ~(time >= 0), _UNTIMED_GAP),
         ("no event", eventless, ~(time >= 0), _UNTIMED_GAP),
         ("no event", eventless, ~(time > 0), _INSTANT_GAP),
     ):
