@@ -166,11 +166,7 @@ def test_each_part_needs_the_table_s_columns(tmp_path, folder, database):
     [
         ("/part.csv", "/part.old.csv"),
         ("/a.csv", "/b.csv"),
-        (".csv", "_clinics.csv"),
-        (".csv", "_20240131.csv"),
         (".csv", ".csv.001"),
-        (".csv", "_01152025.csv"),
-        (".csv", " 2.csv"),
         (".csv", "_2.csv"),
     ],
 )
@@ -340,10 +336,14 @@ def test_a_column_of_few_dates_goes_by_the_other_tables(tmp_path, folder, databa
     assert len(versions) == 1
 
 
-@pytest.mark.parametrize("ending", ["_new.csv", "_old_town.csv", "_2.csv.zip"])
+@pytest.mark.parametrize(
+    "ending",
+    ["_new.csv", "_old_town.csv", "_2.csv.zip", "_clinics.csv", "_20240131.csv", "_01152025.csv", " 2.csv"],
+)
 def test_no_part_is_passed_over_for_its_name_or_packing(tmp_path, database, ending):
     folder = database.write(tmp_path / "cdm")
-    database.table(CONDITIONS).to_pandas().to_csv(folder / (CONDITIONS + ending))
+    pq.write_table(database.table(CONDITIONS)[::2], folder / f"{CONDITIONS}.parquet")
+    database.table(CONDITIONS)[1::2].to_pandas().to_csv(folder / (CONDITIONS + ending))
     with pytest.raises(Unreadable, match=ending):
         cdm.compiled(folder, tmp_path)
 
@@ -433,16 +433,12 @@ def test_no_file_that_may_hold_a_table_s_rows_is_passed_over(
     (folder / f"{CONDITIONS}.csv.zip").write_bytes(b"PK")
     (folder / f"make_{CONDITIONS}.sql").write_text(f"SELECT {', '.join(cdm.COLUMNS[CONDITIONS])} FROM x")
     assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+    pq.write_table(database.table(CONDITIONS)[::2], folder / f"{CONDITIONS}.parquet")
     (folder / name.format(CONDITIONS)).write_text((above or "") + text, encoding)
     with pytest.raises(Unreadable, match="outpatient"):
         cdm.compiled(folder, tmp_path)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="omop_part_in_subfolder_is_skipped: it looks like a backup",
-)
 def test_a_part_in_a_subfolder_of_another_name_is_asked_about(tmp_path, folder, database):
     (folder / "outpatient").mkdir()
     for half, place in enumerate((folder, folder / "outpatient")):

@@ -17,6 +17,7 @@ from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, Cohor
 from fedeffect.data.omop.matches import find_matches
 from fedeffect.data.omop.patients import find_patients
 from fedeffect.data.omop.shelf import Shelf
+from fedeffect.data.omop.strays import check_strays
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import sha256
@@ -45,6 +46,7 @@ def compile_cohort(
     """
     with opening.opened(source, allowance, folder / "spill", shelf, copies) as (engine, tables):
         check(engine, tables)
+        check_strays(engine, tables, source, access)
         resolved = vocabulary.resolve(engine, tables, design, access)
         find_matches(engine, tables, design, resolved)
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)

@@ -58,25 +58,25 @@ class Part:
         self._spelling = spelling
         self.distinct_among: set[int] = set()
         """A hash of each set of parts in which it was found to repeat no other."""
-        self.columns = frozenset(next(self._stored()))
+        self.columns = frozenset(next(self.stored()))
         fields.check_columns(self._table, self.columns, self.path)
 
     @cached_property
     def has_rows(self) -> bool:
-        return any(len(column) for batch in self._stored() for column in batch.values())
+        return any(len(column) for batch in self.stored() for column in batch.values())
 
     @cached_property
     def plain_types(self) -> str | None:
         """Its columns' types, if a bare cast reads every value as `fields` does."""
         if is_text(self.path) or self._keys or self._spelling.missing:
             return None
-        types = {name: column.type for name, column in next(self._stored()).items()}
+        types = {name: column.type for name, column in next(self.stored()).items()}
         kinds = {field.column: field.kind for field in self._table.fields.values()}
         doubted = [name for name, stored in types.items() if not _is_exact(kinds[name], stored)]
         if not all(kinds[name] == "id" and _is_exact("number", types[name]) for name in doubted):
             return None
         try:
-            for batch in self._stored() if doubted else ():
+            for batch in self.stored() if doubted else ():
                 for name in doubted:
                     if cells.as_ids(batch[name]) != batch[name].cast(pa.int64()):
                         return None
@@ -86,7 +86,7 @@ class Part:
 
     def batches(self, readings: fields.Readings) -> Iterator[Any]:
         """At least one."""
-        for batch in self._stored():
+        for batch in self.stored():
             yield fields.typed(self._table, batch, self._spelling, readings, self.path)
 
     @cached_property
@@ -94,7 +94,7 @@ class Part:
         """From all its rows, since the first may lie in one season, unless no zone is in question."""
         found = clocks.tallies(self._table, self._spelling)
         unsettled = found.keys() & self.columns
-        for batch in self._stored():
+        for batch in self.stored():
             for name in sorted(unsettled):
                 clocks.count(found[name], batch[name], self._spelling)
                 if pa.types.is_date(batch[name].type) or (found[name].has_unzoned and found[name].is_empty):
@@ -103,7 +103,7 @@ class Part:
                 break
         return found
 
-    def _stored(self) -> Iterator[dict[str, Any]]:
+    def stored(self) -> Iterator[dict[str, Any]]:
         """Batches of the wanted columns, as they are stored. The first has no rows."""
         try:
             for batch in self._text() if is_text(self.path) else self._parquet():

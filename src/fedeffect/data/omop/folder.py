@@ -1,10 +1,15 @@
 """Finds the files of each table in a folder of OMOP tables."""
 
+import os
 import re
+from collections.abc import Iterator
+from contextlib import suppress
 from functools import lru_cache
+from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
-from fedeffect.data.omop import cdm
+from fedeffect.data.omop import cdm, glimpses
 from fedeffect.data.sources import folders
 from fedeffect.data.sources.files import Stamp, stamp
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, TableError, Unreadable
@@ -16,7 +21,16 @@ _NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  #
 _ARCHIVES = {"zip", "7z", "bz2", "xz", "zst", "lz4", "gz", "tar", "tgz"}
 _OTHER_FORMATS = {"xls", "xlsx", "sas7bdat", "xpt", "dta", "sav", "rds", "feather", "orc", "avro"}
 _DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
-_LOOKED_INTO = 4  # files of another folder, at least, since some may be notes
+_MOST_FOLDERS, _LOOKED_INTO = 100, 50  # other folders, and files in each, since a site asks every few seconds
+
+
+class Stray(NamedTuple):
+    table: str
+    version: Stamp
+    top: str
+    """The entry of the tables' folder that it is, or lies in."""
+    is_alongside: bool
+    """Whether that is named for the table, and the file is no archive or JSON, so that it may replace it."""
 
 
 def is_omop(folder: Path) -> bool:
@@ -31,10 +45,6 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
     for path in sorted(folder.iterdir()):
         if found := _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower()):
             named.setdefault(found[1], {})[path] = found[2]
-        elif found := _NAMED.search(_SUFFIX.sub("", path.name).lower()):
-            rest = found.string.replace(found[1], "")
-            if not (path.name[0] in "._~" or _NAMES[found[1]].is_vocabulary or _is_marked_old(rest)):
-                _check_other(found[1], path)
     tables = {name: files for name, endings in named.items() if (files := _files(folder, name, endings))}
     for table in (cdm.PERSON, cdm.PERIOD):
         if table.name not in tables:
@@ -42,15 +52,58 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
     return tables
 
 
+def strays(folder: Path, tables: dict[str, list[Path]]) -> list[Stray]:
+    """The files that are not among those `tables`, at any depth, but may hold some patients' records."""
+    read = {file.relative_to(folder).parts[0] for files in tables.values() for file in files}
+    found = []
+    for file in _others(folder, read):
+        top = file.relative_to(folder).parts[0]
+        named = _NAMED.search(top.lower())
+        is_plain = not file.name.lower().endswith((".zip", *glimpses.JSON_SUFFIXES))
+        with suppress(FileNotFoundError):
+            shown = glimpses.tables_shown(version := stamp(file))
+            if shown is None:
+                shown = frozenset([named[1]] if named and _SUFFIX.search(file.name) else ())
+            for name in sorted(each for each in shown if "person" in _NAMES[each].fields):
+                found.append(Stray(name, version, top, is_plain and named is not None and named[1] == name))
+    return found
+
+
 def signature(folder: Path) -> list[Stamp]:
-    """A value that changes whenever the tables' rows may have."""
-    return [stamp(file) for files in table_files(folder).values() for file in files]
+    """A value that changes whenever the tables' rows may have, or what lies beside them."""
+    tables = table_files(folder)
+    read = [stamp(file) for files in tables.values() for file in files]
+    return read + [stray.version for stray in strays(folder, tables)]
+
+
+def _others(folder: Path, read: set[str]) -> Iterator[Path]:
+    """The nearest first. What is hidden, or marked as a copy, is the hospital's word that it is no part."""
+    queue = [folder]
+    for inner in islice(queue, _MOST_FOLDERS):
+        _, within, files = next(os.walk(inner), (inner, list[str](), list[str]()))
+        within, files = (
+            sorted(
+                each for each in names if not (inner == folder and each in read) and not _is_set_aside(each)
+            )
+            for names in (within, files)
+        )
+        queue += [
+            inner / each for each in within if not inner.resolve().is_relative_to((inner / each).resolve())
+        ]
+        files = [each for each in files if each.lower().rpartition(".")[2] not in _OTHER_FORMATS]
+        step = 1 if inner == folder else len(files) // _LOOKED_INTO + 1
+        yield from filter(os.path.isfile, (inner / each for each in files[::step]))
+
+
+def _is_set_aside(name: str) -> bool:
+    rest = _NAMED.sub(r"\2", _SUFFIX.sub("", name.lower().removesuffix(".zip")))
+    return name[0] in "._~" or _is_marked_old(re.sub(r"\.([ct]sv|parquet)", "", rest))
 
 
 def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     """The table's own file or folder, and its numbered ones. `endings` has what follows the table's name.
 
-    Whatever else may hold its rows is asked about, unless it is marked as a copy.
+    What may hold its rows, and cannot be compared with them, is asked about unless it is marked as a copy.
     """
     readable = [path for path in endings if path.is_dir() or _SUFFIX.search(path.name)]
     own = [path for path in readable if not endings[path]]
@@ -64,15 +117,14 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
             is_other = not (stem in map(endings.get, places) or _DATED.search(stem) or _is_marked_old(stem))
             is_other &= bool(_NUMBERED.fullmatch(stem)) or not _NAMES[name].is_vocabulary
             is_closed = (_ARCHIVES | _OTHER_FORMATS).intersection(packing[-1:])
-            if is_piece or (is_other and is_closed) or (not places and endings[path].startswith(".")):
+            is_hidden = is_other and is_closed and _may_hide(name, path)
+            if is_piece or is_hidden or (not places and endings[path].startswith(".")):
                 raise Unreadable(
                     f"{path} cannot be read as the table {name}. Save it as Parquet or CSV. If it is no "
                     "part of that table, move it, or begin its name with an underscore."
                 )
-            if is_other:
-                _check_other(name, path)
-        elif not (places and (_NAMES[name].is_vocabulary or _is_marked_old(endings[path]))):
-            _check_other(name, path)
+        elif not places and any(_may_hide(name, file) for file in _within(path) if _SUFFIX.search(file.name)):
+            raise misplaced(name, path)
     files = []
     for path in places:
         if not (within := _within(path)):
@@ -112,20 +164,18 @@ def _within(path: Path) -> list[Path]:
     return list(folders.walk(path)) if path.is_dir() else [path]
 
 
-@lru_cache(maxsize=256)
-def _may_hold(name: str, file: Stamp) -> bool:
-    needed = {field.column for field in _NAMES[name].fields.values() if not field.is_optional}
-    needed -= {key.lower() for key in folders.partition(Path(file.path))}
-    return bool(needed) and folders.may_have_columns(Path(file.path), needed)
+def _may_hide(name: str, file: Path) -> bool:
+    """A zip file that opens hides nothing, since it is judged by its records."""
+    shown = glimpses.tables_shown(stamp(file))
+    return shown is None or (name in shown and file.suffix.lower() != ".zip")
 
 
-def _check_other(name: str, path: Path) -> None:
-    files = _within(path)
-    if any(_may_hold(name, stamp(file)) for file in files[:: max(len(files) // _LOOKED_INTO, 1)]):
-        raise Unreadable(
-            f"{path} has the columns of the table {name}. If it is a part of it, put all the parts in a "
-            f"folder named {name}. If not, move it, or begin its name with an underscore."
-        )
+def misplaced(name: str, path: Path) -> Unreadable:
+    return Unreadable(
+        f"{path} may hold records that the table {name} lacks. If it is a part of it, put all the parts in a "
+        f"folder named {name}. If not, move it, or begin its name or its folder's with an underscore.",
+        reason=f"A file that the site does not read may be a part of its table {name}.",
+    )
 
 
 @lru_cache(maxsize=2 * len(_NAMES))

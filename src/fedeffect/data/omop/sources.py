@@ -57,5 +57,6 @@ def key_of(state: object | None, *others: object) -> str | None:
 def extract_date(source: Source) -> datetime.date:
     if source.postgres:
         return source.extract_date or datetime.date.today()
-    changed_ns = max(modified for _, _, _, modified, _ in folder.signature(existing(source)))
+    tables = folder.table_files(existing(source))
+    changed_ns = max(file.stat().st_mtime_ns for files in tables.values() for file in files)
     return source.extract_date or datetime.date.fromtimestamp(changed_ns / 1e9)

@@ -122,26 +122,6 @@ def _first_lines(file: Path) -> list[bytes]:
         return opened.read(_ENDING_BYTES).splitlines()
 
 
-def may_have_columns(file: Path, needed: set[str]) -> bool:
-    """Unless it shows other names, in any encoding and on any of its first lines."""
-    import pyarrow.parquet as pq
-
-    if is_text(file) or file.suffix.lower() in (".txt", ".dat", ".psv", ".tab"):
-        try:
-            lines = [
-                line.replace(b"\0", b"").decode("ascii", "ignore").lower() for line in _first_lines(file)
-            ]
-        except (EOFError, gzip.BadGzipFile, zlib.error):
-            return True
-        rows = [*filter(None, (re.findall(r"\w+", line) for line in lines))]
-        is_headless = is_text(file) and any(sum(map(str.isdigit, row)) > len(needed) for row in rows[:1])
-        return is_headless or any(needed <= {*row} for row in rows)
-    try:
-        return needed <= {name.strip().lower() for name in pq.read_schema(file).names}
-    except ValueError:
-        return file.suffix.lower() in PARQUET_SUFFIXES
-
-
 def partition(path: Path) -> dict[str, str | None]:
     """The text of each Hive key, such as year=2025, on a file's path within its table."""
     keys = (name.split("=", 1) for name in path.parent.parts if "=" in name)

@@ -1,0 +1,177 @@
+"""Asks about a file that is not read, if it has records that its table lacks and that a study could miss.
+
+So a backup, a raw export, an analyst's extract or another database may lie anywhere, under any name.
+"""
+
+import csv
+import json
+import re
+import shutil
+import zipfile
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import pyarrow as pa
+
+from fedeffect.data.omop import cdm, fields, folder, glimpses
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.files import Part
+from fedeffect.data.omop.folder import Stray
+from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.sources import key_of
+from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.sources.files import existing, stamp
+from fedeffect.data.sources.folders import partition
+from fedeffect.data.sources.source import PARQUET_SUFFIXES, Source, TableError, is_text
+
+_ROWS, _BYTES = 1 << 16, 1 << 23  # that are read of a file, unless it is alongside its table
+_LEAST_REPEATED = 0.75  # of an earlier version's records; the rest may have been corrected since
+_HARMLESS_SHARE, _HARMLESS_RECORDS = 0.01, 10  # of a concept's records, and in all; judgements
+
+
+class _Compared(NamedTuple):
+    """A stray's different records."""
+
+    records: int = 0
+    matched: int = 0  # that its table has too
+    of_patients: int = 0  # whose person the site knows
+
+
+def check_strays(engine: Engine, tables: Tables, source: Source, access: Access) -> None:
+    key = key_of(tables.state, "strays", source, access)
+    if source.postgres or key in tables.counts:
+        return
+    strays = folder.strays(existing(source), folder.table_files(existing(source)))
+    whole = set.intersection(
+        *({each.top for each in strays if each.table == table.name} for table in (cdm.PERSON, cdm.PERIOD))
+    )
+    for table in (cdm.PERSON, cdm.PERIOD):  # other people, or other dates, make another database
+        own = [each for each in strays if each.table == table.name and each.top in whole]
+        for stray, found in zip(own, _compare(engine, tables, table, own, source), strict=True):
+            if 2 * found.matched < found.records:
+                strays = [each for each in strays if each.top != stray.top]
+    for table in (cdm.PERSON, cdm.PERIOD, cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)):
+        if own := [each for each in strays if each.table == table.name]:
+            _check(engine, tables, table, own, source)
+    tables.counts[key] = True
+
+
+def _check(engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stray], source: Source) -> None:
+    """One that mostly repeats the table is an earlier version, unless it is alongside and larger."""
+    compared = _compare(engine, tables, table, strays, source)
+    held = _records(table, tables.scan(table, None))
+    [(rows,)] = engine.rows(f"SELECT count(*) FROM {held}")
+    parts = [
+        at
+        for at, (stray, found) in enumerate(zip(strays, compared, strict=True))
+        if found.matched < _LEAST_REPEATED * found.of_patients
+        or (stray.is_alongside and found.records > rows)
+    ]
+    missed = engine.rows(
+        f"""SELECT sum(added), min(stray) FROM (
+            SELECT concept, count(*) AS added, min(stray) AS stray FROM compared
+            WHERE list_contains($parts::BIGINT[], stray) AND is_known AND NOT is_matched GROUP BY concept
+        ) LEFT JOIN (SELECT concept, count(*) AS kept FROM {held} GROUP BY concept) USING (concept)
+        WHERE added > $share * coalesce(kept, 0) HAVING sum(added) > {_HARMLESS_RECORDS}""",
+        parts=parts,
+        share=0 if sum(compared[at].records for at in parts) > _ROWS / 8 else _HARMLESS_SHARE,  # a sample
+    )
+    for _, at in missed:
+        raise folder.misplaced(table.name, Path(strays[at].version.path))
+    engine.run("DROP TABLE compared")
+
+
+def _compare(
+    engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stray], source: Source
+) -> list[_Compared]:
+    """It leaves the table `compared`. A day's difference is none, since the file may be on another clock."""
+    if not strays:
+        return []
+    lenient = cdm.CdmTable(
+        table.name, {name: table.fields[name]._replace(is_optional=True) for name in _identity(table) if name}
+    )
+    spelling = fields.Spelling.of(source)
+
+    def add(at: int, batch: dict[str, Any]) -> int:
+        rows = fields.typed(lenient, batch, spelling, {}, source.path)
+        engine.append("strayed", rows.append_column("stray", pa.repeat(at, len(rows))))
+        return len(rows)
+
+    add(0, {})
+    for at, stray in enumerate(strays):
+        keys = tuple(partition(Path(stray.version.path).relative_to(existing(source))).items())
+        for file in _readable(Path(stray.version.path), engine):
+            try:
+                added = 0
+                for batch in Part(stamp(file), table.name, keys, spelling).stored():
+                    if (added := added + add(at, batch)) >= _ROWS and not stray.is_alongside:
+                        break
+            except TableError:
+                if stray.is_alongside:
+                    raise folder.misplaced(table.name, Path(stray.version.path)) from None
+    own = _records(table, tables.scan(table, Among("person", "SELECT person FROM strayed")))
+    people = tables.scan(cdm.PERIOD if table is cdm.PERSON else cdm.PERSON, None)
+    engine.run(
+        f"""CREATE OR REPLACE TEMP TABLE compared AS SELECT stray, concept, EXISTS (
+                FROM {own} own WHERE own.person = other.person AND own.concept = other.concept
+                    AND (other.day = {cdm.UNREAD} OR abs(own.day::BIGINT - other.day) <= 1)
+            ) AS is_matched,
+            list_contains($alongside::BIGINT[], stray) OR person IN (SELECT person FROM {people}) AS is_known
+        FROM (SELECT DISTINCT * FROM {_records(table, "strayed", "stray")}) other""",
+        alongside=[at for at, stray in enumerate(strays) if stray.is_alongside],
+    )
+    engine.run("DROP TABLE strayed")
+    counts = "count(*), count(*) FILTER (is_matched), count(*) FILTER (is_known)"
+    found = {at: rest for at, *rest in engine.rows(f"SELECT stray, {counts} FROM compared GROUP BY stray")}
+    return [_Compared(*found.get(at, ())) for at in range(len(strays))]
+
+
+def _identity(table: cdm.CdmTable) -> list[str | None]:
+    """The fields that say whose a record is, what it is and when, and that a refresh leaves alone."""
+    choices = ("person",), ("concept", "born"), ("day", "first_day")
+    return [next((name for name in names if name in table.fields), None) for names in choices]
+
+
+def _records(table: cdm.CdmTable, rows: str, *others: str) -> str:
+    """Those that a study could use."""
+    person, concept, day = (name or "1" for name in _identity(table))
+    selected = ", ".join([person, f"{concept} AS concept", f"{day} AS day", *others])
+    usable = f"person IS NOT NULL AND concept <> 0 AND NOT {cdm.IS_UNDATED}"
+    return f"(FROM (SELECT {selected} FROM {rows}) WHERE {usable})"
+
+
+def _readable(file: Path, engine: Engine) -> Iterator[Path]:
+    """The file itself, or else the start of what it holds, as Parquet or CSV."""
+    name, copy = file.name.lower(), engine.folder() / "stray.csv"
+    if name.endswith(".zip"):
+        yield from _unpacked(file, engine)
+    elif name.endswith(glimpses.JSON_SUFFIXES):
+        with file.open("rb") as opened, copy.open("w", newline="") as written, suppress(ValueError):
+            records = [json.loads(each) for each in re.findall(rb"\{[^{}]*\}", opened.read(_BYTES))]
+            writer = csv.DictWriter(written, sorted({key for each in records for key in each}))
+            writer.writeheader()
+            writer.writerows(records)
+        yield copy
+    elif name.endswith(glimpses.LINED_SUFFIXES) and not is_text(file):
+        (copy := copy.with_stem("link")).symlink_to(file.resolve())
+        yield copy
+    else:
+        yield file
+    copy.unlink(missing_ok=True)
+
+
+def _unpacked(file: Path, engine: Engine) -> Iterator[Path]:
+    with suppress(*glimpses.DAMAGED), zipfile.ZipFile(file) as archive:
+        for member in glimpses.members(archive):
+            name = member.filename.lower()
+            suffix = ".parquet" if name.endswith(PARQUET_SUFFIXES) else ".csv" + ".gz" * name.endswith(".gz")
+            copy = engine.folder() / f"member{suffix}"
+            with archive.open(member) as opened, copy.open("wb") as written:
+                if suffix == ".csv":
+                    written.write(opened.read(_BYTES) + opened.readline(_BYTES))
+                elif member.file_size < engine.disk_bytes / 4:
+                    shutil.copyfileobj(opened, written)
+            yield copy
+            copy.unlink()
