@@ -3,6 +3,7 @@
 import pytest
 
 from fedeffect.site import operator
+from fedeffect.site.decisions.keys import Seal
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import place_of
@@ -36,18 +37,36 @@ async def test_no_study_is_approved_on_a_machine_whose_clone_has_taken_the_lease
             operator.approve(site.home.path, "s")
 
 
-@pytest.mark.xfail(strict=True, reason="bar_on_a_full_disk: nothing may be sent that cannot first be logged")
-async def test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_network(tmp_path):
+@pytest.mark.parametrize("place", ["log.ReleaseLog._write", "store.BookStore._write"])
+async def test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_network(tmp_path, place):
+    def is_paused():
+        return any(each.name.startswith("mistake/") for each in site.script.log.standing("policy"))
+
+    async with Hospital(tmp_path) as site:
+        site.start("import fedeffect.site.decisions.store as store" + FULL_WHILE_TOLD.format(place=place))
+        await site.script.ask("s", PROFILE)
+        for barred in (["ward"], ["ward", "hiv"]):
+            (site.home.path / "full").touch()
+            site.home.policy_file.write_text(f'[columns]\nany = ["*"]\nnever = {barred}')
+            await until(lambda: last_trouble(site) == "disk_full")
+            polls = len(site.script.sent("poll"))
+            await until(lambda polls=polls: len(site.script.sent("poll")) > polls + 3)
+            assert is_paused()
+            (site.home.path / "full").unlink()
+            await until(lambda: not (is_paused() or last_trouble(site)))
+            (entry,) = site.script.log.standing("policy")
+            assert [*Seal(site.home.pin_secret()).opened(entry).columns.never] == barred
+
+
+async def test_a_full_disk_alone_leaves_a_standby_free_to_answer(tmp_path):
     async with Hospital(tmp_path) as site:
         site.start(FULL_WHILE_TOLD.format(place="log.ReleaseLog._write"))
         await site.script.ask("s", PROFILE)
         (site.home.path / "full").touch()
         before = site.script.log.digest
-        site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["ward"]')
+        site.script.post("t", PROFILE)
         await until(lambda: last_trouble(site) == "disk_full")
-        polls = len(site.script.sent("poll"))
-        await until(lambda: len(site.script.sent("poll")) > polls + 3)
-        assert site.script.log.digest != before
+        assert site.script.log.digest == before
 
 
 async def test_a_machine_resumes_once_its_mistyped_policy_is_rolled_back_with_its_book(tmp_path):

@@ -142,6 +142,7 @@ class SiteNode:
         self._must_tidy = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
+        self._pause: tuple[Exchange, Envelope] | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
         self._revisable: dict[str, float] = {}
@@ -202,6 +203,7 @@ class SiteNode:
         """The poll is also the site's heartbeat, so nothing here waits for the worker."""
         try:
             await self._membership.agree()
+            await self._prepare_pause()
             if self._membership.standing == "withdrawn":
                 await self._stay_withdrawn()
                 return
@@ -212,6 +214,8 @@ class SiteNode:
             self._machine.lost_contact()
             raise
         except PASSING_FAULTS:
+            if self._pause and self._membership.owes_pause():
+                await self._link.send(self._pause[1])
             if self._disk_full_poll:
                 await self._link.send(self._disk_full_poll)
             raise
@@ -225,6 +229,12 @@ class SiteNode:
         self._worker.waiting_to_seal.intersection_update(self._open_studies)
         await self._worker.note_waits_to_seal()
         self._worker.stirred.set()
+
+    async def _prepare_pause(self) -> None:
+        """Logs it while there is room."""
+        pause = self._membership.pause
+        if self._pause is None or self._pause[0] != pause:
+            self._pause = pause, await asyncio.to_thread(self._gate.release, pause, self._policy)
 
     async def _exchange(self, exchange: Exchange) -> Exchanged:
         try:

@@ -65,8 +65,11 @@ class Policies:
         """A file that cannot be read may hold any restriction."""
         if _own_mistakes(book := self._here(book)):
             return book
-        entry = Decision(kind="policy", name=f"{_MISTAKE}{self.place}/{nonce}")
+        entry = self.mistake(nonce)
         return replace(self._add(book, entry), applied=(*book.applied, entry.name), place=self.place)
+
+    def mistake(self, nonce: str) -> Decision:
+        return self.signer.signed(Decision(kind="policy", name=f"{_MISTAKE}{self.place}/{nonce}"))
 
     def claim_mistakes(self, book: Book) -> Book:
         """Takes for its own those that were made here, which a disk that was put back has forgotten."""
@@ -150,8 +153,9 @@ def _mistakes(book: Book) -> tuple[str, ...]:
 def _require_no_mistake(book: Book) -> None:
     if _mistakes(book):
         raise PolicyError(
-            "A machine of this hospital could not read its policy.toml. Mend it, and run its node. If that "
-            "machine is gone or renamed, check this one's file and run `fedeffect site policy --resume`."
+            "A machine of this hospital could not read its policy.toml, or had no room to record it. Mend "
+            "that, and run its node. If that machine is gone or renamed, check this one's file and run "
+            "`fedeffect site policy --resume`."
         )
 
 

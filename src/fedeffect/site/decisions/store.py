@@ -110,6 +110,17 @@ class BookStore:
     def accept_policy(self) -> None:
         self._change(lambda book: self._policies.accept(book, self._policy_file(), secrets.token_hex(8)))
 
+    def mistake(self) -> Decision:
+        """One that is not entered here."""
+        return self._policies.mistake(secrets.token_hex(8))
+
+    def is_stricter_than(self, book: Book) -> bool:
+        """Whether the file may have a restriction that this book lacks."""
+        if not book.in_force:
+            return False
+        file, in_force = self._readable_file(), msgspec.msgpack.decode(book.in_force[1], type=Policy)
+        return not (file and in_force.is_within(file.policy))
+
     def claim_mistakes(self) -> None:
         self._change(lambda book: self._policies.claim_mistakes(book))
 
