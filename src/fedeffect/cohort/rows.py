@@ -57,6 +57,8 @@ class OtherOutcome:
     missing: Places  # the outcome was not recorded
     excluded: Places  # not at risk of this outcome, as after an earlier one
     chances: Floats | None = None  # (2, every row), if many are missing: of a record, in either arm
+    shifts: Callable[[], Floats] | None = None
+    """If many are excluded, it gives (1, every row): what being at risk adds to the log odds of treatment."""
 
     def is_present(self, rows: int) -> Mask:
         """Whether each of the block's rows is at risk of it, and has it recorded."""

@@ -194,7 +194,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     basis = linear_basis(SharedModels.of(request).problem)
-    recorded = WithRecording.fit(cohort, basis)
+    recorded = WithRecording.fit(cohort, basis, models)
     for place, in_arm in recorded.unrecorded.items():
         about = "unrecorded arm", census.about, other_outcomes(question)[place].text
         arrays["lacks"][len(question.subgroups) + place] |= is_enough(in_arm, limits, *about)

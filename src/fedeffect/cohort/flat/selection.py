@@ -25,6 +25,8 @@ from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, OnTreatment, Question
 from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision
 
+_ROUNDING = 0.04  # of the horizon, by which two columns may date one event apart: over a day in a month
+
 _SHOWS_AN_EMPTY_ARM = 100
 """Patients. A smaller site may well have nobody in an arm by chance."""
 
@@ -179,13 +181,14 @@ class Exits:
     plan: FollowUp
     competing: Mask | None
     last_on_treatment: Floats | None
+    alive_until: Floats
+    """The main outcome's time, less some rounding. A competing event cannot have come before it."""
 
     @classmethod
     def of(cls, plan: FollowUp, table: Table, span: blocks.Span) -> "Exits":
         competing = truth(plan.competing, table, *span).holds if plan.competing else None
-        return cls(
-            plan, competing, _last_on_treatment(plan.on_treatment, table, span) if plan.on_treatment else None
-        )
+        last = _last_on_treatment(plan.on_treatment, table, span) if plan.on_treatment else None
+        return cls(plan, competing, last, numbers(table, plan.time, *span) - _ROUNDING * plan.horizon)
 
     def follow_up(
         self, event: Mask, time: Floats, rows: Places | slice = slice(None)
@@ -195,7 +198,7 @@ class Exits:
         origin, horizon = to_precision([self.plan.landmark or 0.0, self.plan.horizon]).tolist()
         ending = np.full(len(time), Ending.CENSORED, np.uint8)
         if self.competing is not None:
-            ending[self.competing[rows]] = Ending.COMPETING
+            ending[self.competing[rows] & ~(time < self.alive_until[rows])] = Ending.COMPETING
         ending[event[rows]] = Ending.EVENT
         if self.last_on_treatment is not None:
             last = self.last_on_treatment[rows]

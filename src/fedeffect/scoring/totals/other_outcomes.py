@@ -36,16 +36,22 @@ def other_sums(
         alike.setdefault((ends.get(place, ()), measure.heaviest), []).append((measure, outcome))
     for (end, heaviest), pairs in alike.items():
         retained = replace(rows, retention=retentions[end]) if end else rows
-        whole = [(measure, outcome) for measure, outcome in pairs if outcome.chances is None]
+        whole = [(measure, outcome) for measure, outcome in pairs if not _has_own_weights(outcome)]
         if whole:
             yield from _with_one_weighting(whole, retained.evened(heaviest), at_risk)
             yield from _left_out(whole, retained.left_out(heaviest))
         for measure, outcome in pairs:
-            if outcome.chances is not None:
-                own = retained.recorded(outcome.chances)
+            if _has_own_weights(outcome):
+                own = retained.shifted(outcome.shifts)
+                if outcome.chances is not None:
+                    own = own.recorded(outcome.chances)
                 every_row = np.arange(len(own.treated))
                 yield measure, _as_they_are(measure, own.evened(heaviest), every_row, outcome, at_risk)
                 yield from _left_out([(measure, outcome)], own.left_out(heaviest))
+
+
+def _has_own_weights(outcome: OtherOutcome) -> bool:
+    return outcome.chances is not None or outcome.shifts is not None
 
 
 def _left_out(

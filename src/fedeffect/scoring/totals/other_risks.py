@@ -58,8 +58,9 @@ class OtherRisks:
             stood_for = timed.known.copy()
             stood_for[other.missing] = other.chances is not None
             stood_for[other.excluded] = False
-            sums = tilt_sums(measure, rows.only(timed.known), outcome)
-            yield measure, sums | modelled_means(measure, rows.only(stood_for), outcome)
+            its = rows.shifted(other.shifts)
+            sums = tilt_sums(measure, its.only(timed.known), outcome)
+            yield measure, sums | modelled_means(measure, its.only(stood_for), outcome)
 
 
 def _timed(

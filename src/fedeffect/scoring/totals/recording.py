@@ -2,10 +2,12 @@
 
 Each site fits its own logistic model of being recorded, for each such outcome and arm, on the covariates. It
 does likewise for being censored, where a timed outcome's follow-up does not end with the main outcome's.
+Where many had an outcome before, and so are left out of it, it corrects the propensity for those who remain.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -14,7 +16,8 @@ from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, FollowUp, OtherOutcome, Places
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.exact.maths import Floats, expit, floats
+from fedeffect.exact.maths import Floats, expit, floats, logit
+from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
@@ -26,10 +29,11 @@ from fedeffect.support import checkpoints
 
 _PAGE_ROWS = 1 << 16
 _FEW_BLANK = 0.005  # of the rows: too few to bias an estimate
+_FEW_EXCLUDED = 0.01
 _INTERCEPT_PRECISION = 0.1
 _SLOPE_PRECISION = 0.25
 _LEAST_CHANCE = 1e-6
-_LEAVING_PRECISION = 10.0
+_LEAVING_PRECISION = _SHIFT_PRECISION = 10.0
 _SAME_TIME = 0.002  # of the horizon, which allows for rounding
 _LEAST_SEEN = 0.25  # of an outcome's losses, for another's model of loss to serve it
 _ENDS_COMPARED = 4  # the latest, so that the work is linear in the outcomes
@@ -52,15 +56,18 @@ class WithRecording:
     unrecorded: dict[int, int]
     """For an outcome that some arm has no record of: that arm's patients. The other arm would have
     nobody to be compared with, so the outcome counts as missing in both."""
+    shifts: dict[int, Floats]
+    """(1, columns), for `OtherOutcome.shifts`."""
 
     @classmethod
-    def fit(cls, cohort: Cohort, basis: Basis) -> "WithRecording":
+    def fit(cls, cohort: Cohort, basis: Basis, models: SiteFit) -> "WithRecording":
         stop = min(cohort.rows, _PAGE_ROWS)
         block = cohort.block(0, stop)
         places = [at for at, each in enumerate(block.others) if _FEW_BLANK * stop < len(each.missing) < stop]
         censored = _censored_apart(block)
-        if not (places or censored):
-            return cls(cohort, basis, {}, {}, {})
+        thinned = [at for at, each in enumerate(block.others) if _FEW_EXCLUDED * stop < len(each.excluded)]
+        if not (places or censored or thinned):
+            return cls(cohort, basis, {}, {}, {}, {})
         unrecorded = {}
         for place in places:
             recorded = _recorded(block, place)
@@ -71,15 +78,18 @@ class WithRecording:
         count = -(-cohort.rows // _PAGE_ROWS)
         effects = {place: np.zeros((2, len(basis) + 1)) for place in places if place not in unrecorded}
         leaving = {alike: np.zeros((2, len(basis) + 1)) for alike in censored}
+        shifts = {place: np.zeros((1, len(basis) + 1)) for place in thinned}
         for span in pairwise(cohort.rows * at // count for at in range(count + 1)):
             checkpoints.check()
-            sample = Sample.of_block(cohort.read(*span))
+            sample = Sample.of_block(read := cohort.read(*span))
             page = _Page(cohort.block(*span), sample, _columns(sample, basis))
             for place in effects:
                 effects[place] += page.recording(place) / count
             for alike in leaving:
                 leaving[alike] += page.leaving(alike[0]) / count
-        return cls(cohort, basis, effects, leaving, unrecorded)
+            for place, shift in page.shifts(thinned, models.predict(read).propensity) if thinned else ():
+                shifts[place] += shift / count
+        return cls(cohort, basis, effects, leaving, unrecorded, shifts)
 
     @property
     def rows(self) -> int:
@@ -97,7 +107,7 @@ class WithRecording:
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         block = self.cohort.block(start, stop, only)
-        if not (self.effects or self.leaving or self.unrecorded):
+        if not (self.effects or self.leaving or self.unrecorded or self.shifts):
             return block
         columns = _columns(Sample.of_block(self.read(start, stop)), self.basis)
 
@@ -109,6 +119,8 @@ class WithRecording:
         for place, effects in self.effects.items():
             chances = np.maximum(expit(columns.predict(effects)), _LEAST_CHANCE)
             others[place] = replace(others[place], chances=chances)
+        for place, effects in self.shifts.items():
+            others[place] = replace(others[place], shifts=partial(columns.predict, effects))
         for place in self.unrecorded:
             others[place] = replace(others[place], missing=np.arange(len(block.first)))
         leaving = tuple((places, predicted(effects)) for places, effects in self.leaving.items())
@@ -133,8 +145,26 @@ class _Page:
         is_lost = (followed.ending == Ending.CENSORED) & ~np.isnan(followed.lived)
         return self._fitted(exposed, floats(is_lost), "log", _LEAVING_PRECISION)
 
+    def shifts(self, places: Iterable[int], propensity: Floats) -> Iterator[tuple[int, Floats]]:
+        """The propensity is refitted on those at risk, less its refit on everyone."""
+        offsets = logit(propensity.clip(_LEAST_CHANCE, 1 - _LEAST_CHANCE))
+
+        def without(excluded: Places) -> Floats:
+            kept = np.ones(len(offsets))
+            kept[excluded] = 0.0
+            model = Regression(
+                floats(self.block.treated), kept, "logistic", self._precisions(_SHIFT_PRECISION)
+            )
+            return newton(self.sample, model, self.columns, offsets).effects
+
+        everyone = without(np.zeros(0, np.intp))
+        return ((place, without(self.block.others[place].excluded) - everyone) for place in places)
+
+    def _precisions(self, of_slopes: float) -> Floats:
+        return np.append(_INTERCEPT_PRECISION, np.full(len(self.columns.scales) - 1, of_slopes))
+
     def _fitted(self, rows: Sample, labels: Floats, link: str, precision: float) -> Floats:
-        precisions = np.append(_INTERCEPT_PRECISION, np.full(len(self.columns.scales) - 1, precision))
+        precisions = self._precisions(precision)
         by_arm = [Regression(labels, floats(self.block.treated == arm), link, precisions) for arm in (0, 1)]
         return floats([newton(rows, each, self.columns, np.zeros(rows.rows)).effects for each in by_arm])
 

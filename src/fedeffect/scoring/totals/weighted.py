@@ -1,6 +1,6 @@
 """Rows with their weights in one population, and the limits on what one patient adds to a sum."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Block, Places
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.maths import Floats, expit, floats, logit
 from fedeffect.exact.row_sums import ONE, Whole
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.score.plan import Heaviest
@@ -167,6 +167,15 @@ class WeightedRows:
         if not self.has_repeats:
             return min(most_rows, 1.0)
         return np.minimum(most_rows / np.bincount(self.patient, self.inside).clip(1.0), 1.0)[self.patient]
+
+    def shifted(self, shifts: Callable[[], Floats] | None) -> "WeightedRows":
+        """With so much added to each row's log odds of treatment."""
+        if shifts is None:
+            return self
+        propensity = np.clip(expit(logit(self.propensity) + shifts()[0]), 1 / ONE, 1 - 1 / ONE)
+        members = members_of(self.estimand, propensity, self.treated) * self.inside
+        moved = replace(self, propensity=propensity, members=members)
+        return replace(moved, weights=self.weights * self._own(moved._unlimited) / self._own(self._unlimited))
 
     def recorded(self, chances: Floats) -> "WeightedRows":
         """With weights by which the rows that have an outcome recorded stand for those that do not."""
