@@ -9,12 +9,13 @@ from scipy import stats
 from statsmodels.duration.hazard_regression import PHReg
 
 from fedeffect.cohort.rows import Ending, FollowUp
+from fedeffect.messages.learner.regressions import tilt
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.scoring.totals import other_outcomes
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.measures import WIDTHS
-from fedeffect.scoring.totals.weighted import Retention, WeightedRows, tilt
+from fedeffect.scoring.totals.weighted import Retention, WeightedRows
 from tests.scoring.worlds import (
     EXACT,
     Rows,
@@ -305,7 +306,7 @@ def test_another_estimand_is_restated_from_the_same_weights():
     restated = structs.replace(plan.populations[0], estimand="overlap")
     plan = structs.replace(plan, populations=(*plan.populations, restated))
     sums = pooled(rows, limits=EXACT, plan=plan).part("means 2.0").values
-    assert sums[0] == pytest.approx(tilt("overlap", rows.propensity).sum(), rel=0.03)
+    assert sums[0] == pytest.approx(tilt(rows.propensity, "overlap").sum(), rel=0.03)
     direct = pooled(replace(rows, estimand="overlap"), limits=EXACT)
     found = pooled(rows, limits=EXACT, plan=plan).means(plan.measures()[2])
     assert found.values == pytest.approx(direct.means(direct.plan.measures()[0]).values, abs=1e-4)

@@ -14,6 +14,7 @@ from fedeffect.combining.totals.figures import Pooled
 from fedeffect.disclosure.sums import protected
 from fedeffect.exact.row_sums import ONE
 from fedeffect.learner.interface import Fitted
+from fedeffect.messages.learner.regressions import tilt
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import OutcomePlan, PopulationPlan, ScorePlan
 from fedeffect.messages.score.sealed import score_layout
@@ -21,7 +22,6 @@ from fedeffect.planning.course_plan import course_plan, exposure_of
 from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.scoring.totals.course import Course, ending_counts
 from fedeffect.scoring.totals.site_sums import Losses, score_vectors
-from fedeffect.scoring.totals.weighted import tilt
 from tests.disclosure.totals import total_of
 
 EXACT = Limits(min_cell=1)
@@ -65,7 +65,7 @@ class Rows:
     @property
     def weights(self):
         chance = np.where(self.treated, self.propensity, 1 - self.propensity)
-        return tilt(self.estimand, self.propensity) / chance
+        return tilt(self.propensity, self.estimand) / chance
 
     def split(self, pieces):
         starts = np.flatnonzero(self.first)
@@ -214,7 +214,7 @@ def survival(rng, count, rate=0.2, ratio=0.7, lost=0.4, informative=0.0, shape=1
 def marginal_log_ratio(rows, hazards, shape=1.0):
     """The limit of the weighted Cox estimate, by quadrature, where censoring depends on the arm alone."""
     times = ((np.arange(40) + 0.5) / 40) ** (1 / shape)
-    weights = tilt(rows.estimand, rows.propensity)
+    weights = tilt(rows.propensity, rows.estimand)
     losing = rows.means["censored"].mean(1)
     alive = np.exp(-hazards[:, None] * times[:, None] ** shape) * np.exp(-losing[:, None] * times)[..., None]
     at_risk, events = alive @ weights, (alive * hazards[:, None]) @ weights

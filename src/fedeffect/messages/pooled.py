@@ -23,6 +23,7 @@ from fedeffect.messages.score.census import census_layout
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.history_balance import balance_part
+from fedeffect.messages.score.odds import odds_parts
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import narrowed, score_layout
 from fedeffect.messages.score.swings import rehearsal_layout
@@ -122,7 +123,8 @@ def sums_layout(request: Message) -> Layout:
         continuous = len(continuous_outcomes(question))
         is_timed = question.follow_up is not None
         counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous, is_timed)
-        return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
+        further = MomentPlan.of(request).parts() if question.proxies else odds_parts(request)
+        return Layout(counts.parts + further) if further else counts
     return PooledScore.read(request).layout
 
 

@@ -26,6 +26,7 @@ from fedeffect.messages.methods import METHOD
 from fedeffect.messages.proximal.moments import Moments
 from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import are_many_rows, is_well_predicted
+from fedeffect.messages.score.odds import may_be_uneven
 from fedeffect.planning.barred_subgroups import barred
 from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments
@@ -214,6 +215,7 @@ def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels)
         memo = to_message(memory, _MEMO)
         needs_models = bool(header.question.proxies or header.question.follow_up)
         needs_models = needs_models or is_well_predicted(header.question, state)
+        needs_models = needs_models or may_be_uneven(header.question, state)
         models = memory.with_sparse_model(state.message()) if needs_models else None
         counted = _counted_sites(header, memory.sizes)
         request = replace(header, step="census", groups=(counted,) if counted else ()).request(models)

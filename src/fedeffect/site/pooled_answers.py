@@ -39,11 +39,14 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header, core_of, header_of, with_header
+from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
+from fedeffect.messages.score.odds import odds_parts
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
+from fedeffect.scoring.totals.odds import odds_counts
 from fedeffect.scoring.totals.recording import WithRecording, linear_basis
 from fedeffect.scoring.totals.site_sums import Losses, SubgroupModels, score_vectors
 from fedeffect.scoring.totals.tails import left_after
@@ -111,9 +114,11 @@ def answer(
             course = Course.of(
                 cohort, _site_models(request, cohort), linear_basis(SharedModels.of(request).problem)
             )
-        elif request.arrays:  # the models, of an outcome that they predict well
+        elif request.arrays and is_well_predicted(header.question, SharedModels.of(request)):
             models = _site_models(request, cohort)
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
+        if odds_parts(request):
+            further["odds"] = odds_counts(cohort, SharedModels.of(request), _site_models(request, cohort))
         kind = header.question.outcome_type
         sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
         return Draft(Message(), sums=sums, further_noise=_for_sharing(header))

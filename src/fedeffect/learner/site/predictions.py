@@ -10,12 +10,9 @@ from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, as_column,
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner import fourier
 from fedeffect.messages.learner.models import SharedModels
-from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT, is_kept
-from fedeffect.study.model import Estimand
+from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT, is_kept, tilt
 from fedeffect.support.caching import cached_property
 
-_LEAST_CHANCE = 0.02
-"""In a weight, an arm's chance is at least this times that arm's share of the patients."""
 _MOST_OVERFIT = 1.0
 """In a patient's log odds. More comes from a strong code, whose lack of overlap is real."""
 _TINY = 1e-9
@@ -78,8 +75,7 @@ class Predictions:
 
     @cached_property
     def held_propensity(self) -> Floats:
-        share = self.models.treated_share
-        return self.propensity.clip(_LEAST_CHANCE * share, 1 - _LEAST_CHANCE * (1 - share))
+        return self.models.held(self.propensity)
 
     @cached_property
     def represented(self) -> Floats:
@@ -125,13 +121,3 @@ class Predictions:
     def fourier_codes(self) -> Shorts:
         midway = (self.shared[0, GUIDES] + self.shared[1, GUIDES]) / 2
         return fourier.with_predictors(self.codes, midway - self.models.centres[GUIDES, None])
-
-
-def tilt(propensity: Floats, estimand: Estimand) -> Floats:
-    match estimand:
-        case "ate":
-            return np.ones_like(propensity)
-        case "att":
-            return propensity
-        case "overlap":
-            return propensity * (1 - propensity)

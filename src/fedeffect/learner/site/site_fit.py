@@ -18,12 +18,12 @@ from fedeffect.learner.site.balancing import Balancing, corrected
 from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own, mean_of
 from fedeffect.learner.site.pages import pages
 from fedeffect.learner.site.passes import BLOCK_ROWS, Sample
-from fedeffect.learner.site.predictions import Predictions, tilt
+from fedeffect.learner.site.predictions import Predictions
 from fedeffect.messages.learner.bias_rule import least_strong
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.models import LEADING, SharedModels
 from fedeffect.messages.learner.plan import enough_rows
-from fedeffect.messages.learner.regressions import CENSORED, GUIDES, OUTCOME
+from fedeffect.messages.learner.regressions import CENSORED, GUIDES, OUTCOME, tilt
 from fedeffect.messages.learner.request import LEADING_ROWS
 from fedeffect.messages.learner.terms import Term
 

@@ -28,6 +28,8 @@ from fedeffect.support.caching import cached_property
 INTERCEPT, ARM, FIRST_LINE = 0, 1, 2
 """Places among the terms."""
 
+_LEAST_CHANCE = 0.02
+"""In a weight, an arm's chance is at least this times that arm's share of the patients."""
 LEADING = 48
 """So many columns have slopes at each site, are searched, and enter the Fourier features."""
 
@@ -118,6 +120,11 @@ class SharedModels:
     @cached_property
     def linear(self) -> NDArray[np.bool_]:
         return np.array([link == "identity" for link in self.links])
+
+    def held(self, propensity: Floats) -> Floats:
+        """That on which a weight is built."""
+        share = self.treated_share
+        return propensity.clip(_LEAST_CHANCE * share, 1 - _LEAST_CHANCE * (1 - share))
 
     def allowed(self, terms: Sequence[Term]) -> NDArray[np.bool_]:
         """(models, terms): only a model by arm may depend on the arm."""

@@ -1,6 +1,7 @@
 """Which regressions a study's scores need, given its question and its encoding."""
 
 import msgspec
+import numpy as np
 
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import hash64
@@ -76,3 +77,14 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
         )
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     return Problem(covariates, tuple(models), question.features, seed, estimand, question.trim or None)
+
+
+def tilt(propensity: Floats, estimand: Estimand) -> Floats:
+    """How much a patient counts in the estimand's population."""
+    match estimand:
+        case "ate":
+            return np.ones_like(propensity)
+        case "att":
+            return propensity
+        case "overlap":
+            return propensity * (1 - propensity)

@@ -67,6 +67,9 @@ class Swing(IntEnum):
     WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(7)
 
 
+_AtLeastOne = Annotated[float, Meta(ge=1)]
+
+
 class Repeats(Struct, frozen=True):
     """How patients differ in their number of rows."""
 
@@ -96,6 +99,8 @@ class PopulationPlan(Struct, frozen=True):
     """The number of that set of models, unless it is 0."""
     is_barred: bool | UnsetType = UNSET
     """Whether those models leave it out since it decides the treatment. It then has no effect."""
+    design_effects: tuple[_AtLeastOne, _AtLeastOne] | UnsetType = UNSET
+    """Kish's, of each arm's weights, if they are too uneven for the limits of even ones."""
 
 
 class OutcomePlan(Struct, frozen=True):
@@ -482,6 +487,7 @@ class Measure:
     def _noise_for(self, reach: float, relative_error: Floats | float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
+        sampling *= np.sqrt(self.whom.design_effects or 1.0)
         least *= self.plan.rows_hidden / self.plan.rows_each
         return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
 

@@ -11,6 +11,7 @@ from fedeffect.cohort.rows import Block, Places
 from fedeffect.exact.maths import Floats, expit, floats, logit
 from fedeffect.exact.row_sums import ONE, Whole
 from fedeffect.learner.interface import Fitted
+from fedeffect.messages.learner.regressions import tilt
 from fedeffect.messages.score.plan import Heaviest
 from fedeffect.scoring.totals.intervals import NOBODY_LOST, Uncensored
 from fedeffect.study.conditions import Mask
@@ -99,7 +100,7 @@ class WeightedRows:
         return not self.first.all()
 
     def retilting(self, estimand: Estimand) -> Floats:
-        return tilt(estimand, self.propensity) / tilt(self.estimand, self.propensity)
+        return tilt(self.propensity, estimand) / tilt(self.propensity, self.estimand)
 
     def restated(self, estimand: Estimand) -> "WeightedRows":
         members = members_of(estimand, self.propensity, self.treated) * self.inside
@@ -240,7 +241,7 @@ class WeightedRows:
     @cached_property
     def _unlimited(self) -> Floats:
         """The inverse probability weight that each row would have in either arm."""
-        tilted = tilt(self.estimand, self.propensity)
+        tilted = tilt(self.propensity, self.estimand)
         weights = floats([tilted / (1 - self.propensity), tilted / self.propensity])
         return weights if self.recording is None else weights / self.recording
 
@@ -256,14 +257,6 @@ class WeightedRows:
 
     def _own(self, by_arm: Floats) -> Floats:
         return np.where(self.treated, by_arm[1], by_arm[0])
-
-
-def tilt(estimand: Estimand, propensity: Floats) -> Floats:
-    if estimand == "ate":
-        return np.ones_like(propensity)
-    if estimand == "att":
-        return propensity
-    return propensity * (1 - propensity)
 
 
 def members_of(estimand: Estimand, propensity: Floats, treated: Mask) -> Floats:

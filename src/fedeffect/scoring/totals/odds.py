@@ -1,0 +1,36 @@
+"""A site's histogram of the odds of treatment, which `messages/score/odds.py` describes."""
+
+from itertools import chain
+
+import numpy as np
+
+from fedeffect.cohort import blocks
+from fedeffect.cohort.rows import Cohort
+from fedeffect.exact.maths import Floats
+from fedeffect.exact.row_sums import ONE, rounded
+from fedeffect.learner.interface import SiteFit
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import is_kept
+from fedeffect.messages.score.odds import DOUBLINGS
+from fedeffect.scoring.totals.weighted import Named, added
+
+
+def odds_counts(cohort: Cohort, shared: SharedModels, models: SiteFit) -> Floats:
+    usual = shared.treated_share / (1 - shared.treated_share)
+    least, most = np.ldexp(1.0, DOUBLINGS[[0, -1]])
+
+    def of_block(start: int, stop: int) -> Named:
+        block, fitted = cohort.block(start, stop, ()), models.predict(cohort.read(start, stop))
+        odds = fitted.propensity / np.maximum(1 - fitted.propensity, 1e-12) / usual
+        halves, exponents = np.frexp(odds.clip(least, np.nextafter(most, 0)))
+        below, onward = exponents - 1 - DOUBLINGS[0], rounded(2 * halves - 1)
+        counted = block.first & is_kept(shared.problem.trim, fitted.described)
+        counts = [
+            np.bincount(below[rows], ONE - onward[rows], len(DOUBLINGS))
+            + np.bincount(below[rows] + 1, onward[rows], len(DOUBLINGS))
+            for rows in (counted, *(block.subgroups & counted))
+        ]
+        return {"odds": np.array(counts, np.int64).ravel()}
+
+    sums = added(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace))
+    return sums["odds"].reshape(-1, len(DOUBLINGS)) / ONE

@@ -1,0 +1,49 @@
+"""Studies in which a hospital or a flag all but decides the treatment, so a few controls stand for many."""
+
+import numpy as np
+import pytest
+
+from fedeffect.messages.request import header_of
+from tests.estimation.pipeline.wards import BINARY, covers, run
+
+
+def study(seed, decided_by, chance=0.97, **changes):
+    """A flag that decides also says who is helped. It comes with the truth, and the least error."""
+    random, sites = np.random.default_rng(seed), {}
+    for at, rows in enumerate((4000, 2500, 1500)):
+        flag = random.random(rows) < 0.5
+        helped = flag | (decided_by == "site")
+        treated = random.random(rows) < np.where(flag if decided_by == "flag" else at == 0, chance, 0.3)
+        died = random.random(rows) < 0.25 - 0.12 * helped * treated
+        columns = {"age": random.normal(size=rows), "flag": flag, "treated": treated, "died": died}
+        sites[f"site_{at}"] = {name: 1.0 * each for name, each in (columns | {"helped": helped}).items()}
+    helped, treated = (
+        np.concatenate([each[name] for each in sites.values()]) for name in ("helped", "treated")
+    )
+    share = np.average(helped, weights=treated if changes["estimand"] == "att" else None)
+    of_few_controls = share * np.sqrt(0.25 * 0.75 / (helped * (1 - treated)).sum())
+    return run(sites, covariates=["age", "flag"], **BINARY, **changes), -0.12 * share, of_few_controls
+
+
+@pytest.mark.parametrize("estimand", ["ate", "att"])
+@pytest.mark.parametrize("decided_by", ["site", "flag"])
+def test_an_interval_is_no_narrower_than_the_few_controls_allow(decided_by, estimand):
+    draws = [study(seed, decided_by, estimand=estimand) for seed in range(8)]
+    widths = [
+        (each.estimate.effect.high - each.estimate.effect.low) / 3.92 / error for each, _, error in draws
+    ]
+    assert 0.95 < np.median(widths) < 1.4
+    assert sum(covers(each.estimate.effect, truth) for each, truth, _ in draws) >= 6
+
+
+def test_only_the_arms_with_uneven_weights_take_more_noise():
+    finished, *_ = study(0, "flag", estimand="ate", subgroups={"flagged": "flag = 1", "old": "age > 0"})
+    ate, att, overlap, flagged, old = header_of(finished.request).totals.populations
+    for control, treated in (each.design_effects for each in (ate, att, old)):
+        assert control > 3 and treated == 1
+    assert not overlap.design_effects and not flagged.design_effects
+
+
+def test_weights_that_fit_their_limits_take_no_more_noise():
+    finished, *_ = study(0, "flag", chance=0.85, estimand="ate")
+    assert not any(each.design_effects for each in header_of(finished.request).totals.populations)
