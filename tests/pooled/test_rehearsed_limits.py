@@ -21,7 +21,7 @@ from fedeffect.planning.score_plan import Counted
 from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import known, on_some_draws, rows_of
+from tests.estimation.pipeline.wards import known, rows_of
 from tests.pooled import test_frequent_patients as frequent
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.scoring.test_sensitivity import beyond_the_limit, exact_sums
@@ -152,7 +152,6 @@ def test_dozens_of_rows_for_every_patient_cost_little_width():
     assert Hospitals({"only": site}).run(study).estimate.standard_error < 0.0075
 
 
-@on_some_draws("thirty_frequent_patients_confound: no site may name a value that so few patients have")
 def test_a_confounder_that_thirty_frequent_patients_have_is_adjusted_for():
     for random in map(np.random.default_rng, range(10)):
         site = frequent.admissions(random, 24_000, 30 / 24_000, 60, favoured=2.0)

@@ -18,6 +18,7 @@ from fedeffect.learner.planning.sparse import pipeline as sparse
 from fedeffect.learner.planning.sparse.naming import named
 from fedeffect.messages import pooled
 from fedeffect.messages.cohort.concept_counts import ConceptName
+from fedeffect.messages.cohort.encoding import Category
 from fedeffect.messages.learner import subgroup_models
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import Problem, problem_of
@@ -34,6 +35,7 @@ from fedeffect.planning.rehearsed import rehearsed
 from fedeffect.planning.score_plan import Counted, score_plan
 from fedeffect.planning.step import Step
 from fedeffect.planning.width import check_width
+from fedeffect.study.model import StudyError
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import unadjusted_subgroups
@@ -139,9 +141,12 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     }:
         others = tuple(at for at in memory.indicators if at not in found)
         return _first_learning(header, dataclasses.replace(memory, indicators=others))
-    header, plan = score_plan(
+    bounded, plan = score_plan(
         header, layout, step.totals, expected / max(counted, 1), memory.models, counted, memory.indicators
     )
+    if plan.repeats and plan.repeats.has_more and (recoded := _with_unnamed_values(header)):
+        return _first_learning(recoded, dataclasses.replace(memory, models=None, further=()))
+    header = bounded
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
         return Step("census", replace(header, groups=()).request(), memo=step.memo)
@@ -154,6 +159,24 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     models = subgroup_models.joined(models, {each.indicators: each.message() for each in further})
     header = replace(header, totals=plan, features=memory.models.features, method=METHOD)
     return _scoring(header.request(models), dataclasses.replace(memory, counted_rows=counted))
+
+
+def _with_unnamed_values(header: Header) -> Header | None:
+    """With a level in every flag for the values that too few patients have to be named, if that is new.
+
+    Where a handful of patients have many of the rows, their values can confound.
+    """
+    assert header.encoding is not None
+    columns = (
+        replace(each, other=True) if isinstance(each, Category) else each for each in header.encoding.columns
+    )
+    encoding = replace(header.encoding, columns=tuple(columns))
+    recoded = replace(header, encoding=encoding)
+    try:
+        check_width(_problem(recoded), encoding)
+    except StudyError:
+        return None
+    return None if encoding == header.encoding else recoded
 
 
 def _scoring(request: Message, memory: _Memory) -> Step:
