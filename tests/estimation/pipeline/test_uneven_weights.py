@@ -13,16 +13,18 @@ def study(seed, decided_by, chance=0.97, **changes):
     for at, rows in enumerate((4000, 2500, 1500)):
         flag = random.random(rows) < 0.5
         helped = flag | (decided_by == "site")
-        treated = random.random(rows) < np.where(flag if decided_by == "flag" else at == 0, chance, 0.3)
+        decided = flag if decided_by == "flag" else np.full(rows, at == 0)
+        treated = random.random(rows) < np.where(decided, chance, 0.3)
         died = random.random(rows) < 0.25 - 0.12 * helped * treated
         columns = {"age": random.normal(size=rows), "flag": flag, "treated": treated, "died": died}
-        sites[f"site_{at}"] = {name: 1.0 * each for name, each in (columns | {"helped": helped}).items()}
-    helped, treated = (
-        np.concatenate([each[name] for each in sites.values()]) for name in ("helped", "treated")
+        sites[f"site_{at}"] = {name: 1.0 * each for name, each in (columns | {"decided": decided}).items()}
+    decided, treated = (
+        np.concatenate([each[name] for each in sites.values()]) for name in ("decided", "treated")
     )
-    share = np.average(helped, weights=treated if changes["estimand"] == "att" else None)
-    of_few_controls = share * np.sqrt(0.25 * 0.75 / (helped * (1 - treated)).sum())
-    return run(sites, covariates=["age", "flag"], **BINARY, **changes), -0.12 * share, of_few_controls
+    share = np.average(decided, weights=treated if changes["estimand"] == "att" else None)
+    of_few_controls = share * np.sqrt(0.25 * 0.75 / (decided * (1 - treated)).sum())
+    truth = -0.12 * (share if decided_by == "flag" else 1.0)
+    return run(sites, covariates=["age", "flag"], **BINARY, **changes), truth, of_few_controls
 
 
 @pytest.mark.parametrize("estimand", ["ate", "att"])
