@@ -41,8 +41,6 @@ The replay overstates the holds in a large network, whose studies cost less. We 
 
 ## Decoys, and three more faults of accounting
 
-**The decoys, and `Cost.modelled`, [were undone](washouts-at-full-cost.md).**
-
 That the rest was no fault of accounting was a wrong guess, in part. We changed one patient of 600 at a time, and measured how far a real Score summary moved.
 
 | Column | Charged | Found | Fix |

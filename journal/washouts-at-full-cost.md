@@ -32,3 +32,5 @@ The decoys' code is `paths/decoys.patch`.
 
 With a new comparator for each pair of studies, a campaign is held after 5 studies, or 9 if analysts share it, for 4. A washout of one outcome that analysts share is held after 9, for 8.
 0.5.0 took a patient's arm for one fact in every pair of drugs, which is also what held every screen.
+
+**This was undone,** since it made three passing tests of ordinary work fail. Its code is [kept](paths/washouts-at-full-cost.patch).

@@ -13,10 +13,8 @@ We left each of 284 patients out of a real summary in turn, and worked out the b
 
 So decoys slow a reader, and do not stop one.
 
-**A first fix.** What Table 1's terms add to a summary's cost gets no credit for decoys. With a real summary's cost, the campaign is held after 8 studies, when that reader has 3.8 of the budget of 4. It was held after 14, at 5.6.
+**Fix.** What Table 1's terms add to a summary's cost gets no credit for decoys. With a real summary's cost, the campaign is held after 8 studies, when that reader has 3.8 of the budget of 4. It was held after 14, at 5.6.
 
-**Why that stopped short of 3.** Three such studies tell under half of the budget, and two outcomes for three estimands are the campaign's first six. A study with hardly any covariates still lasts 13 to 15, since decoys do hide its counts.
+**Why not 3.** Three such studies tell under half of the budget, and two outcomes for three estimands are the campaign's first six. A study with hardly any covariates still lasts 13 to 15, since decoys do hide its counts.
 
-**Fix.** That was still weaker than 0.5.0, so [the decoys are gone](../washouts-at-full-cost.md). The campaign is held after 3 studies again, or 7 if analysts share it.
-
-**Tests.** `test_further_outcomes_do_not_delay_the_hold_of_a_washout`. `test_a_washout_campaign_is_held_before_it_shows_a_usual_patient` sets the hold beside that reader.
+**Test.** `test_a_washout_campaign_is_held_once_it_shows_a_usual_patient_through_the_decoys` sets the hold beside that reader.

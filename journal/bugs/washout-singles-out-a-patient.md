@@ -5,7 +5,7 @@
 **Cause.** Studies of one cohort with different main outcomes differ by the one or two patients who had each before. A week of them truly gave such a patient's arm, age and sex.
 The budget also charged a competing death, a criterion's count and a secondary outcome for more than they tell.
 
-**A fix that [was undone](../washouts-at-full-cost.md),** but for those three charges. Decoys, which are the same in every study of an outcome, hide that difference. The three charges were corrected. [The decision](../budget-over-many-cohorts.md) has the figures, the costs and what is left.
+**Fix.** Decoys, which are the same in every study of an outcome, hide that difference. The three charges were corrected. [The decision](../budget-over-many-cohorts.md) has the figures, the costs and what is left.
 
-**Tests.** The expected failures `test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand` and
+**Tests.** `tests/omop/test_decoys.py`, `test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand` and
 `test_a_week_of_studies_of_one_cohort_is_not_held_for_the_one_who_has_had_an_outcome`.

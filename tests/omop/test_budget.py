@@ -15,7 +15,6 @@ from fedeffect.site.database import Database
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline import wards
 from tests.omop import records as cdm
 
 DRUGS = (cdm.TARGET, cdm.COMPARATOR, cdm.ASPIRIN, 16, 17, 18)
@@ -66,23 +65,17 @@ def test_a_screen_is_not_held_at_a_small_hospital(tmp_path, people):
     assert answered(hospital(people), [pair(*each) for each in combinations(DRUGS, 2)], tmp_path) == 15
 
 
-LIKE_A_CAMPAIGN = wards.known("R8: these are also the studies of a washout that is aimed at her")
-
-
-@LIKE_A_CAMPAIGN
 def test_the_models_of_studies_with_several_outcomes_do_not_single_out_who_had_the_main_one(tmp_path):
     studies = [with_main(outcome, estimand=whom) for outcome, whom in product(["bleed", "ulcer"], ESTIMANDS)]
     studies += [with_main("nail", estimand=whom) for whom in ESTIMANDS[:2]]
     assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
 
 
-@LIKE_A_CAMPAIGN
 def test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand(tmp_path):
     studies = [with_main(outcome, estimand=whom) for outcome, whom in product(OUTCOMES, ESTIMANDS)]
     assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
 
 
-@LIKE_A_CAMPAIGN
 def test_a_week_of_studies_of_one_cohort_is_not_held_for_the_one_who_has_had_an_outcome(tmp_path):
     database = hospital(150, DRUGS[:2])
     detailed = {"modifiers": ["age", "sex"], "subgroups": {"adult": "age >= 18", "women": "sex = 'female'"}}
@@ -121,16 +114,6 @@ def test_cohorts_with_and_without_one_patient_are_held(tmp_path, name):
     assert answered(hospital(900), CAMPAIGNS[name], tmp_path) <= 4 + (name == "new comparators")
 
 
-@pytest.mark.parametrize(("analysts", "most"), [(1, 3), (2, 7), (5, 7)])
-def test_further_outcomes_do_not_delay_the_hold_of_a_washout(tmp_path, analysts, most):
-    assert answered(hospital(900), [with_main("ulcer"), with_main("nail")] * 5, tmp_path, analysts) <= most
-
-
-def test_one_whom_the_washout_leaves_out_is_still_guarded_in_the_further_outcomes(tmp_path):
-    assert answered(hospital(900), [with_main("nail"), with_main("nail", **WITHOUT_HER)] * 3, tmp_path) <= 3
-
-
-def test_studies_of_one_main_outcome_are_not_taken_for_a_washout_campaign(tmp_path):
-    """A screen or a series has the same washout in each of its studies."""
-    studies = [with_main("nail", seed=seed) for seed in range(12)]
-    assert answered(hospital(900), studies, tmp_path) == len(studies)
+def test_a_washout_campaign_is_held_despite_the_decoys(tmp_path):
+    """They do not hide a death, which eight such pairs tell with a squared z-score of about four."""
+    assert answered(hospital(900), [with_main("ulcer"), with_main("nail")] * 9, tmp_path) < 16

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.cost import Cost, charged, noise_and_cost
+from fedeffect.disclosure.cost import charged, noise_and_cost
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.learner.sparse.request import Request
@@ -13,6 +13,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.site import answers, pooled_answers
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.decoyed_sums import _Without
 from fedeffect.study.omop.columns import OBSERVED
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
@@ -38,39 +39,25 @@ def study(tmp_path_factory):
     return table, requests, noise_and_cost(run.request, run.summaries["site"], seals=True)[1]
 
 
-class WashedOut:
-    """The table, as if one patient had had the main outcome before."""
-
-    def __init__(self, table, outcome, rows):
-        self._table, self._outcome, self._rows = table, outcome, rows
-
-    def events(self, outcome, start, stop):
-        events = self._table.events(outcome, start, stop)
-        if events is None or outcome != self._outcome:
-            return events
-        return events._replace(excluded=np.union1d(events.excluded, np.flatnonzero(self._rows[start:stop])))
-
-    def __getattr__(self, name):
-        return getattr(self._table, name)
-
-
-def test_a_washout_campaign_is_held_before_it_shows_a_usual_patient(study, tmp_path):
+def test_a_washout_campaign_is_held_once_it_shows_a_usual_patient_through_the_decoys(study, tmp_path):
     table, (*_, request), cost = study
     asked, workspace = PooledScore.read(request), Workspace(tmp_path / "work")
     vetted = answers.vetted(request, "site", table, Limits(), workspace)
 
     def in_deviations(left_out):
-        rest = WashedOut(table, asked.question.outcome, np.arange(table.rows) == left_out)
+        rest = _Without(table, asked.question.outcome, np.arange(table.rows) == left_out)
         draft = pooled_answers.answer(request, "site", vetted, rest, Limits(), workspace)
         noise = np.r_[asked.layout.noise_steps, score_layout(asked.own_plan(draft.summary)).noise_steps]
         return np.r_[draft.sums, draft.summary.arrays["own"]] / noise
 
     moves = in_deviations(-1) - np.array([*map(in_deviations, range(table.rows))])
+    axes, lengths, _ = np.linalg.svd(moves[moves.any(axis=1)], full_matrices=False)
     alike = {key: DOCUMENT[key] for key in ("modifiers", "subgroups")}
     campaign = [with_main("ulcer", **alike), with_main("nail", **alike)] * 9
     studies = answered(hospital(300, DRUGS[:2]), campaign, tmp_path, cost=cost)
-    squared_z = np.square(moves[moves.any(axis=1)]).sum(axis=1) * studies / 4  # of two means' difference
-    assert np.median(squared_z) < Policy().approval.budget
+    # Along each axis: the noise on the difference of two means, and decoys with one patient's variance.
+    squared_z = np.square(axes) @ (lengths**2 / (4 / studies + lengths**2 / table.rows))
+    assert np.median(squared_z) == pytest.approx(Policy().approval.budget, rel=0.2)
 
 
 class Unobserved:
@@ -92,7 +79,7 @@ class Unobserved:
 
 @wards.known("K6: the charge is for the tally of the histories and one step, and there are ten steps")
 def test_the_large_scale_models_are_charged_what_their_totals_tell(study, tmp_path):
-    table, requests, _ = study
+    table, requests, cost = study
     rounds = [(each, Request.of(each)) for each in requests if Request.of(each)]
 
     def in_deviations(row):
@@ -101,4 +88,4 @@ def test_the_large_scale_models_are_charged_what_their_totals_tell(study, tmp_pa
 
     whole, *without = map(in_deviations, range(-1, 9))
     told = [np.square(np.concatenate(whole) - np.concatenate(each)).sum() for each in without]
-    assert np.median(told) <= charged(parse_study(DOCUMENT).question(), Cost()).member
+    assert np.median(told) <= charged(parse_study(DOCUMENT).question(), cost).modelled

@@ -48,6 +48,8 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     """Beyond what it costs as a covariate."""
     criterion: float = 0.0
     """That one of the cohort's criteria excludes her."""
+    modelled: float = 0.0
+    """That she is among those on whom the models are fitted, or in an arm of them."""
     competing: float = 0.0
     """Her competing event, in the sums over her arm."""
     subgroup_competing: float = 0.0
@@ -55,6 +57,8 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     """The same, in the sums of all the other outcomes together."""
     lost: float = 0.0
     """That she is outside the cohort, in the count of those who are."""
+    whole: float = 0.0
+    """The part of `member` that is told by sums over all on whom the models are fitted."""
 
     def __add__(self, other: "Cost") -> "Cost":
         return Cost(*(floats(astuple(self)) + floats(astuple(other))).tolist())
@@ -70,7 +74,7 @@ figures. journal/privacy-of-totals.md measures it."""
 _PROXIES = Cost(outcome=0.3, member=0.5, covariate=0.15)
 """The same of the proxies' moments, reckoned roughly from the least noise that they have."""
 
-_HISTORIES = Cost(member=2.0, covariate=0.05)
+_HISTORIES = Cost(modelled=2.0, covariate=0.05)
 """The same of an OMOP study's sparse models, for a reader who knows her whole history. The flags' shares tell
 1, and one step's gradient as much. The lasso's zeros are taken to hide what the further steps add."""
 
@@ -160,7 +164,7 @@ def _of_small_study(
 
 
 def _of_traits(rows: int) -> Cost:
-    return Cost(outcome=cost_of_traits(rows), member=MEMBERSHIP_COST)
+    return Cost(outcome=cost_of_traits(rows), member=MEMBERSHIP_COST, whole=MEMBERSHIP_COST)
 
 
 def _outcome_step(question: Question, plan: ScorePlan) -> float:
@@ -194,7 +198,8 @@ class _Reading:
         counts = [self._told("counts", 1.0, slice(2)), self._told("table", rows, (..., -1))]
         counts += [self._told(name, rows) for name in (f"rows {whole[0].name}", "time at risk")]
         member = _with_common_noise([*counts, *map(self._count, others)])
-        member += sum(map(self._member, whole)) + _with_common_noise(map(self._member, others))
+        in_others = _with_common_noise(map(self._member, others))
+        member += sum(map(self._member, whole)) + in_others
         member += sum(self._count(each) + _HALF * self._inside(each) for each in subgroups)
         member += self._terms() + self._told("last seen", rows)
         member += self._told("propensities", rows)
@@ -214,6 +219,7 @@ class _Reading:
             competing=self._competing(whole[0]) + 2 * self._told("last seen", rows),
             subgroup_competing=max(map(self._competing, subgroups), default=0.0),
             other_competing=_with_common_noise(map(self._competing, others)),
+            whole=in_others,
         )
 
     def _competing(self, measure: Measure) -> float:

@@ -14,6 +14,7 @@ from functools import lru_cache
 from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
+from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import DRY_RUN, PLANNING, Cost, charged, expected_cost
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
@@ -73,6 +74,8 @@ class _Aligning(Protocol):
     version: str
 
     def aligned(self, asked: Asked, column: str) -> Iterator[Asked]: ...
+
+    def own(self, asked: Asked) -> Asked: ...
 
     def close_calls(self, question: Question, counts: range) -> list[frozenset[int]]: ...
 
@@ -179,7 +182,9 @@ class Budget:
         """Charges each recent study that this record has not seen: at the most, unless its cost is told."""
         for each in self.uncharged(studies):
             question = msgspec.convert(each.definition, Study).question()
-            asked: Asked = _expected(question, policy, each.answer == "dry_run")
+            asked: Asked = replace(
+                _expected(question, policy, each.answer == "dry_run"), may_have_decoys=False
+            )
             if each.cost:
                 asked = _sums(question, msgspec.convert(each.cost, Cost), policy)
             elif each.answer == "refusal":
@@ -243,8 +248,10 @@ class Budget:
 def _is_exposing(new: _Entry, recent: list[_Entry], check: Check, looks: _Looks) -> bool:
     table, policy, budget = check.table, check.policy, check.policy.approval.budget
     known: dict[Hashable, float] = {}
-    if isinstance(table, _Aligning) and _counts_a_concept(new, recent, table, policy):
-        return True
+    if isinstance(table, _Aligning):
+        if _counts_a_concept(new, recent, table, policy):
+            return True
+        new = new._replace(asked=table.own(new.asked))
 
     def exposed(column: str, studies: list[Asked], own: bool = False) -> float:
         outsiders = table.outsiders() if isinstance(table, _Aligning) else None
@@ -327,7 +334,12 @@ def _fitting_key(question: Question) -> str:
 
 
 def _sums(question: Question, cost: Cost, policy: Policy) -> Sums:
-    return Sums(question, charged(question, cost) * (policy.release.mu**2 / question.noise_factor))
+    scale = policy.release.mu**2 / question.noise_factor
+    may_have_decoys = question.is_omop and cost not in (DRY_RUN, PLANNING)
+    spent = charged(question, cost) * scale
+    with_no_table_one = charged(question, expected_cost(question)) * scale
+    by_traits = max(spent.member - with_no_table_one.member, 0.0) * may_have_decoys
+    return Sums(question, spent, may_have_decoys=may_have_decoys, by_traits=by_traits)
 
 
 def _expected(question: Question, policy: Policy, dry_run: bool) -> Sums:

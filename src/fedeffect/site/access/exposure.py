@@ -16,6 +16,8 @@ or a list can pick out one patient along with them, so it is repeated again with
 columns mark by themselves. A column that gives nearly everyone's value, as a disposition gives death, marks
 none: whoever knows it has no need of the sums.
 
+Sums that have the same decoys share an error, which the first regression allows for.
+
 Lastly, a condition whose sum hardly varies, though chance would make it, is charged in full.
 
 Nothing here reaches a summary, so it may use floating-point BLAS.
@@ -104,13 +106,18 @@ def exposure(
         spent: dict[Group, float],
         read: Callable[[_Block, list[Group]], _Movements],
         cover: Iterable[_Block] = (),
+        unusual: float | None = None,
     ) -> float:
         if not (released := _released(spent, blocks(), min_cell)):
             return 0.0
         precisions = [spent[group] for group in released]
         hiding = (moved for each in cover for moved in read(each, released))
+        variances = _OTHERS_VARIANCE + (0.0 if unusual is None else _of_decoys(released, unusual))
         return _largest(
-            precisions, lambda: (pair for each in blocks() for pair in read(each, released)), hiding
+            precisions,
+            lambda: (pair for each in blocks() for pair in read(each, released)),
+            hiding,
+            variances,
         )
 
     def outside() -> Iterator[_Block]:
@@ -120,15 +127,16 @@ def exposure(
             yield _Block(known["outsiders"], column, min_cell)
 
     spent = _fewer(_spent(column, studies, by_value=False), extrapolates)
-    key = frozenset(spent.items()), any(group.reader for group in spent) and column
+    unusual = next(blocks()).unusual if table.rows and any(group.decoys for group in spent) else None
+    key = frozenset(spent.items()), any(group.reader for group in spent) and column, unusual
     if key not in known:
-        known[key] = look(spent, _Block.by_any_change, outside())
+        known[key] = look(spent, _Block.by_any_change, outside(), unusual)
     found = max(known[key], _uncovered(spent, blocks(), min_cell))
     tests = frozenset(test for group in spent for test, read in _tests(group) if column not in read)
     for kind in (_Block.foregone_by_tests, _Block.foregone_by_columns):
         without = _once_a_block(partial(kind, tests=tests))
         if any(without(each).any() for each in islice(blocks(), 1)):  # each is a sample of the patients
-            found = max(found, look(spent, partial(_Block.by_any_change, without=without)))
+            found = max(found, look(spent, partial(_Block.by_any_change, without=without), unusual=unusual))
     if not any(group.is_uneven(column) for group in spent):
         return found
     spent = _fewer(_spent(column, studies, by_value=True), extrapolates)
@@ -203,10 +211,27 @@ def _released(spent: dict[Group, float], blocks: Iterable["_Block"], min_cell: i
     return [group for group in spent if group not in lacking]
 
 
-def _largest(precisions: list[float], movements: Callable[[], _Movements], hiding: _Movements) -> float:
+def _of_decoys(groups: list[Group], unusual: float) -> NDArray[np.float64]:
+    """For each two sums, what a patient who is in both adds to their covariance, by perhaps being a decoy.
+
+    A decoy hides a value only if her own is not the usual one. She always hides who is in her arm.
+    """
+    outcomes = np.array([group.decoys and group.decoys.outcome for group in groups], object)
+    variances = [group.decoys.variance if group.decoys else 0.0 for group in groups]
+    deviations = np.sqrt(variances * np.where([bool(group.within) for group in groups], unusual, 0.5))
+    shared: NDArray[np.float64] = np.outer(deviations, deviations) * (outcomes[:, None] == outcomes)
+    return shared
+
+
+def _largest(
+    precisions: list[float],
+    movements: Callable[[], _Movements],
+    hiding: _Movements,
+    variances: NDArray[np.float64] | float,
+) -> float:
     covariance = np.diag(1 / np.array(precisions))
     for changes, _, alike in chain(movements(), hiding):
-        covariance += _OTHERS_VARIANCE * sum((alike * each @ each.T).astype(np.float64) for each in changes)
+        covariance += variances * sum((alike * each @ each.T).astype(np.float64) for each in changes)
     whitener, largest = np.linalg.inv(np.linalg.cholesky(covariance)).astype(np.float32), 0.0
     for changes, perhaps, _ in movements():
         seen = whitener @ changes
@@ -290,6 +315,11 @@ class _Block:
     @cached_property
     def _counts(self) -> NDArray[np.intp]:
         return np.bincount(self._codes)
+
+    @property
+    def unusual(self) -> float:
+        """The share of rows without the commonest value, up to a half."""
+        return min(1 - float(self._counts.max() / self._counts.sum()), 0.5)
 
     def patients(self, group: Group) -> int:
         return int(np.count_nonzero(_by_patient(self._rows(group), self._firsts)))

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from fedeffect.disclosure.cost import Cost
+from fedeffect.disclosure.cost import PLANNING, Cost
+from fedeffect.disclosure.decoys import Decoys
 from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.study.conditions import Condition, Not, conjuncts
 from fedeffect.study.derived import sources
@@ -33,6 +34,7 @@ class _Sum(NamedTuple):
     cost: float
     is_refitted: bool = False
     """Whether the sum that it could be subtracted from is of another study, with other models."""
+    has_decoys: bool = False
 
 
 class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
@@ -74,14 +76,18 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
     def _groups(self) -> dict[str, dict["Group", float]]:
         derived = formulas(self.question)
         found: dict[str, dict[Group, float]] = defaultdict(lambda: defaultdict(float))
-        for reader, within, cost, is_refitted in self._sums():
+        for reader, within, cost, is_refitted, has_decoys in self._sums():
             checkpoints.check()
             if is_refitted and _is_plain(reader, derived):
                 cost *= _SUBTRACTED_SHARE
-            group = Group(reader, within, (*derived.items(),))
+            group = Group(reader, within, (*derived.items(),), self._decoys if has_decoys else None)
             for column in sources(names(reader), derived) if cost else ():
                 found[column][group] += cost
         return dict(found)
+
+    @property
+    def _decoys(self) -> Decoys | None:
+        return None
 
     def _sums(self) -> Iterator[_Sum]:
         raise NotImplementedError
@@ -97,6 +103,16 @@ class Sums(Asked, frozen=True):
     cost: Cost
     wider: str | None = None
     """`modelled_cohort`, where the question no longer shows it."""
+    may_have_decoys: bool = False
+    """Dry runs have none, and nor had any summary up to release 0.5.0."""
+    by_traits: float = 0.0
+    """The part of the cost of membership that is told by a patient's own traits, which decoys lack."""
+    decoys: Decoys | None = None
+    """Known only beside its table."""
+
+    @property
+    def _decoys(self) -> Decoys | None:
+        return self.decoys
 
     @property
     def modelled_cohort(self) -> str | None:
@@ -119,9 +135,15 @@ class Sums(Asked, frozen=True):
             for other in others:
                 yield _Sum(other, (*modelled, arm[-1]), cost.other_outcome, is_refitted=True)
             yield from self._competing(arm, subgroups, modelled)
-        # A washout can be aimed as a cohort can, so it is charged in full, whatever other outcomes there are.
-        yield from (_Sum(each, (), cost.member, is_refitted=True) for each in cohort)
-        yield _Sum(treated, cohort, cost.member, is_refitted=True)
+        planned = min(PLANNING.member, cost.member - cost.whole)
+        hidden = max(cost.member - cost.whole - planned - self.by_traits, 0.0)
+        for among, member, has_decoys in (
+            (cohort, hidden, True),
+            (cohort, cost.member - cost.whole - hidden, False),
+            (modelled, cost.modelled + cost.whole, False),
+        ):
+            yield from (_Sum(each, (), member, True, has_decoys) for each in among)
+            yield _Sum(treated, among, member, True, has_decoys)
         yield from (_Sum(each, (), cost.lost, is_refitted=True) for each in cohort)
         terms = [*map(parsed, criteria(question))]
         yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
@@ -135,9 +157,9 @@ class Sums(Asked, frozen=True):
         selecting = {term.columns() for term in terms if _is_plain(term, formulas(question))}
         for each in traits:
             if tuple({*names(each.reader)}) not in selecting:
-                yield each
+                yield each._replace(has_decoys=True)
             elif each.within != arms[1]:
-                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE)
+                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE, has_decoys=True)
 
     def _competing(
         self, arm: tuple[Condition, ...], subgroups: list[Condition], modelled: tuple[Condition, ...]
@@ -215,6 +237,7 @@ class Group(NamedTuple):
     reader: Reader | None  # through which the column is read, or None if it is summed as it is
     within: tuple[Condition, ...]  # all of them hold
     derived: tuple[tuple[str, Formula], ...] = ()
+    decoys: Decoys | None = None
 
     @property
     def picks_patients(self) -> bool:

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop.manifest import Unusable
 from fedeffect.data.omop.stored import StoredCohort
+from fedeffect.disclosure.decoys import Decoys
 from fedeffect.exact.message import canonical_json
 from fedeffect.exact.random import Keys
 from fedeffect.site.access.groups import Asked, Counts, Group, Sums, prior_flags
@@ -40,6 +41,7 @@ _SPANS_KEPT = 256  # a judgement: a few blocks of each of some dozens of cohorts
 class _Past(NamedTuple):
     """An earlier study's columns. It may have a thousand outcomes, so each is found without a search."""
 
+    asked: Asked  # with its decoys
     names: dict[str, str]  # in this table
     marked: dict[Hashable, list[str]]
     qualified: dict[
@@ -107,7 +109,7 @@ class WithPastCohorts:
         set_alike = {name for mark in self._settings(column) for name in past.qualified.get(mark, ())} - akin
         for name in sorted(akin.union(sorted(set_alike)[: past.most_events]) & asked.columns.keys()):
             if not past.readers[name]:
-                yield _renamed(asked, ChainMap({name: column}, past.names), past.others, [])
+                yield _renamed(past.asked, ChainMap({name: column}, past.names), past.others, [])
                 continue
             kind = name in past.others, asked.columns[name]
             if kind not in past.alike:
@@ -119,6 +121,10 @@ class WithPastCohorts:
                 column,
                 past.names[columns.prior(past.readers[name][0].text)],
             )
+
+    def own(self, asked: Asked) -> Asked:
+        """The study that this table was compiled for."""
+        return _with_decoys(asked, self._cohort)
 
     def close_calls(self, question: Question, counts: range) -> list[frozenset[int]]:
         """The concepts of each of a study's sets whose patients number one of these counts.
@@ -168,6 +174,7 @@ class WithPastCohorts:
             return None
         others = other_outcomes(question)
         past = _Past(
+            _with_decoys(asked, cohort),
             {},
             defaultdict(list),
             defaultdict(list),
@@ -236,6 +243,12 @@ class _Outsiders:
 
     def listed(self, column: str) -> Listed | None:
         return None
+
+
+def _with_decoys(asked: Asked, cohort: StoredCohort) -> Asked:
+    if isinstance(asked, Sums) and asked.may_have_decoys and (decoys := Decoys.of(asked.question, cohort)):
+        return replace(asked, decoys=decoys)
+    return asked
 
 
 def _shared_rows(ours: Keys, theirs: Keys) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
