@@ -16,7 +16,7 @@ from fedeffect.study.model import Question
 
 DOUBLINGS = np.arange(-10, 11)
 """Of the network's odds. A patient is shared between the two that are on either side of her own."""
-_EVEN = 1.0
+_EVEN = 2.0
 """With a lesser variance of the log odds, the limits for even weights take too little to matter."""
 
 
@@ -25,9 +25,7 @@ def may_be_uneven(question: Question, models: SharedModels) -> bool:
     if question.proxies:  # whose weights come from a bridge
         return False
     by_terms = total((np.square(models.coefficients[TREATMENT]) * models.mean_squares)[FIRST_LINE:])
-    # That misses what terms share. The share of the treatment's variance that they explain does not.
-    explained = 1 - models.information[TREATMENT] / (models.treated_share * (1 - models.treated_share))
-    return bool(max(by_terms + models.own_variances[TREATMENT, INTERCEPT], 4 * explained) > _EVEN)
+    return bool(by_terms + models.own_variances[TREATMENT, INTERCEPT] > _EVEN)
 
 
 def odds_parts(request: Message) -> tuple[Part, ...]:

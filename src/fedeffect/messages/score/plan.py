@@ -487,7 +487,8 @@ class Measure:
     def _noise_for(self, reach: float, relative_error: Floats | float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
-        sampling *= np.sqrt(self.whom.design_effects or 1.0)
+        if self.outcome == 0 and self.whom.design_effects:  # the others allow for whom they leave out
+            sampling *= np.sqrt(self.whom.design_effects)
         least *= self.plan.rows_hidden / self.plan.rows_each
         return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
 
