@@ -227,3 +227,11 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [waits-left-open](waits-left-open.md) | Waits and refusals that were left open |
 | [what-a-stored-time-means](what-a-stored-time-means.md) | What a stored time means |
 | [witnessed-restores](witnessed-restores.md) | Restores are judged by witnesses |
+
+## From the last checks of 0.6.0
+
+| Entry | Subject |
+|---|---|
+| [doubts-that-matter](doubts-that-matter.md) | A doubt about a table matters only if it could change the answer |
+| [models-for-each-subgroup-column](models-for-each-subgroup-column.md) | Each subgroup's column gets models of its own (W72) |
+| [washouts-at-full-cost](washouts-at-full-cost.md) | A washout is charged as in 0.5.0 |

@@ -17,6 +17,11 @@ Six then tried the next fixes, and made 19 finds. Nobody has tried the last repa
 
 Not run on the final code: the accuracy benchmark, the promises' check with `--cold`, an hour of faults, and a long run of 1,000 sites. At `9bf940c8`, one study of 1,000 light sites published in 68 s under the rule of 80%. During the second the coordinators stopped answering in time, at low priority on a machine with a load of 125. The figures in `docs/accuracy.md` and `docs/performance.md` are mostly those of 0.5.0.
 
+Three last testers tried `3e5f3fee`, and made 15 finds. One recorded 3,912 calls under 70 faults, which passed after it eased two of its checker's rules. Nobody tried the fixes that followed: their one tester only read some.
+It named two deleted tests of ordinary work under the budget, which went with K29's cause, and a policy test whose equality became a membership. The test of a narrow link failed 1 run of 13, and the cause is not known.
+
+At `3e5f3fee`, 323 of the 329 outside cases passed, and the two timed studies took 26.0 s (25.8 to 26.3) against 0.5.0's 22.2 (21.2 to 26.2). Later fixes were not timed. With them, negative controls covered 92 to 93% in 100 draws of `every_figure`.
+
 ## Tests that are less strict
 
 The testers read the changes to existing tests, and named these.
@@ -54,14 +59,15 @@ Together they take 17% more time and 10% more computing, though the runs varied 
 Over 580 random sound studies, the median widths were 1.00 to 1.02 times those of 0.5.0. That was before the fits in pages. These sound figures are well over 5% wider:
 
 - With [a long tail of stays](limits-by-rehearsal.md), some secondary, subgroup and site figures, by 1.1 to 1.5 times. It is three times if patients differ lastingly in ways that no covariate explains.
-- [A subgroup](subgroup-models.md) whose column predicts only the treatment, by 10%, and one beside a seldom treated subgroup, by 1.5 times.
-- In a few draws each: lognormal costs by 12%, and the effect on the treated by 29% where one hospital treats nearly all and another nearly none. Neither was traced.
+- [A subgroup](subgroup-models.md) whose column predicts only the treatment, by 10%.
+- Tiny sites with repeated rows, by 6%. In [nine other worlds](paths/paired_widths.py) of 20 draws, the medians at `3e5f3fee` were 0.98 to 1.02, lognormal costs among them.
+- A study in which [a flag all but decides the treatment](bugs/limits-assumed-even-weights.md).
 - Survival differences that are [much extrapolated](one-score-for-timed-outcomes.md), by 1.2 to 2 times.
 - The whole network's range with [an absent site and a strong modifier](bugs/absent-site-with-unlike-patients.md), by two times.
 - A site's own interval for [a very long tail](bugs/own-interval-ignores-the-bounds.md), by 35%.
 - A version that [takes in a tiny late site](short-batches.md).
 
-Two guards are weaker. [A washout that is aimed at one patient](bugs/decoys-were-overrated.md) is held after 8 to 15 studies of several outcomes, where 0.5.0 held it after 3. [Analysts who act together](bugs/crowd-credited-to-lone-total.md) are held after 26, where it was 8.
+One guard is weaker. [A washout that is aimed at one patient](washouts-at-full-cost.md) is held after 8 to 15 studies of several outcomes, where 0.5.0 held it after 3.
 
 ## Every fault
 
@@ -78,9 +84,9 @@ The ids come first, then the outside cases, and then the testers' finds.
 | L7 | Partly fixed. No party can tell the rest | [reboot-waits-for-an-operator](bugs/reboot-waits-for-an-operator.md) |
 | L8 | Fixed | [form-typo-deletes-set](bugs/form-typo-deletes-set.md) |
 | L9 | Fixed | [form-back-loses-text](bugs/form-back-loses-text.md) |
-| L10 | Open. No fix was built |  |
-| L11 | Open |  |
-| L12 | Partly fixed, and has no expected failure |  |
+| L10 | Partly fixed | [bar-on-a-full-disk](bugs/bar-on-a-full-disk.md) |
+| L11 | Partly fixed | [latest-disks-in-turn-are-set-aside](bugs/latest-disks-in-turn-are-set-aside.md) |
+| L12 | Partly fixed | [old-file-lifts-later-bars](bugs/old-file-lifts-later-bars.md) |
 | W1 | Fixed | [replaced-site-loses-its-risk](bugs/replaced-site-loses-its-risk.md) |
 | W2 | Partly fixed | [likely-swap-not-allowed-for](bugs/likely-swap-not-allowed-for.md) |
 | W3 | Open. An analysis of the pooled rows fails too | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
@@ -134,7 +140,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W51 | Partly fixed | [look-alike-tables](look-alike-tables.md) |
 | W52 | Partly fixed | [few-blanks-in-one-arm](bugs/few-blanks-in-one-arm.md) |
 | W53 | Partly fixed | [proxies-compare-unlike-patients](bugs/proxies-compare-unlike-patients.md) |
-| W54 | Not reached |  |
+| W54 | Open. [A fix](paths/unmerged-faulty-omop-sites.patch) is unmerged |  |
 | W55 | Tried and failed | [confounding-beside-pooled-rows](confounding-beside-pooled-rows.md) |
 | W56 | Did not reproduce |  |
 | W57 | Fixed | [dear-hospital-is-discordant](bugs/dear-hospital-is-discordant.md) |
@@ -150,10 +156,10 @@ The ids come first, then the outside cases, and then the testers' finds.
 | W67 | Fixed | [subgroup-unknown-to-the-models](bugs/subgroup-unknown-to-the-models.md) |
 | W68 | Open. No fix was built | [tables-that-look-alike](tables-that-look-alike.md) |
 | W69 | Partly fixed | [tables-that-look-alike](tables-that-look-alike.md) |
-| W70 | Not reached |  |
-| W71 | Open, and measured |  |
-| W72 | Partly fixed |  |
-| W73 | Open |  |
+| W70 | Open. [A partial fix](paths/unmerged-faulty-omop-sites.patch) is unmerged |  |
+| W71 | Fixed |  |
+| W72 | Fixed but for profiles | [models-for-each-subgroup-column](models-for-each-subgroup-column.md) |
+| W73 | Partly fixed |  |
 | K1 | Partly fixed | [fitting-rounds-are-free](bugs/fitting-rounds-are-free.md) |
 | K2 | Tried and failed | [open-privacy-holes](open-privacy-holes.md) |
 | K3 | Partly fixed | [open-privacy-holes](open-privacy-holes.md) |
@@ -182,7 +188,7 @@ The ids come first, then the outside cases, and then the testers' finds.
 | K26 | Open. No fix was built | [open-privacy-holes](open-privacy-holes.md) |
 | K27 | Not reached | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) |
 | K28 | Fixed | [policy-typo-and-restart-hands-over](bugs/policy-typo-and-restart-hands-over.md) |
-| K29 | Open | [crowd-credited-to-lone-total](bugs/crowd-credited-to-lone-total.md) |
+| K29 | Fixed, by undoing its cause | [crowd-credited-to-lone-total](bugs/crowd-credited-to-lone-total.md) |
 | H1 | Fixed | [stuck-machine-covers-for-ever](bugs/stuck-machine-covers-for-ever.md) |
 | H2 | Not reached, and has no expected failure |  |
 | H3 | Not reached, and has no expected failure |  |
@@ -509,18 +515,18 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `binary_outcome_drops_landmark` | Fixed | [binary-outcome-drops-landmark](bugs/binary-outcome-drops-landmark.md) |
 | `clustered_subgroups_too_wide` | Fixed | [clustered-subgroups-too-wide](bugs/clustered-subgroups-too-wide.md) |
 | `console_variant_brings_hospital_back` | Fixed | [console-variant-brings-hospital-back](bugs/console-variant-brings-hospital-back.md) |
-| `crowd_credited_to_lone_total` | Open | [crowd-credited-to-lone-total](bugs/crowd-credited-to-lone-total.md) |
+| `crowd_credited_to_lone_total` | Fixed | [crowd-credited-to-lone-total](bugs/crowd-credited-to-lone-total.md) |
 | `empty_table_variant_repeats_main` | Fixed | [empty-table-variant-repeats-main](bugs/empty-table-variant-repeats-main.md) |
 | `idle_standby_new_secret_drops_bar` | Fixed | [idle-standby-new-secret-drops-bar](bugs/idle-standby-new-secret-drops-bar.md) |
 | `late_site_leaves_subgroup_barred` | Fixed | [late-site-leaves-subgroup-barred](bugs/late-site-leaves-subgroup-barred.md) |
 | `late_site_with_repeat_stays_is_cut` | Fixed | [late-site-with-repeat-stays-is-cut](bugs/late-site-with-repeat-stays-is-cut.md) |
 | `later_subgroup_spoils_the_others` | Partly fixed | [later-subgroup-spoils-the-others](bugs/later-subgroup-spoils-the-others.md) |
-| `latest_disks_in_turn_are_set_aside` | Open | [latest-disks-in-turn-are-set-aside](bugs/latest-disks-in-turn-are-set-aside.md) |
+| `latest_disks_in_turn_are_set_aside` | Fixed | [latest-disks-in-turn-are-set-aside](bugs/latest-disks-in-turn-are-set-aside.md) |
 | `least_ignores_zones` | Fixed | [least-ignores-zones](bugs/least-ignores-zones.md) |
 | `monthly_appends_taken_for_second_export` | Fixed | [monthly-appends-taken-for-second-export](bugs/monthly-appends-taken-for-second-export.md) |
 | `new_secret_drops_log_only_bar` | Fixed | [new-secret-drops-log-only-bar](bugs/new-secret-drops-log-only-bar.md) |
 | `old_disk_loses_dictionary` | Fixed | [old-disk-loses-dictionary](bugs/old-disk-loses-dictionary.md) |
-| `omop_part_in_subfolder_is_skipped` | Open | [omop-part-in-subfolder-is-skipped](bugs/omop-part-in-subfolder-is-skipped.md) |
+| `omop_part_in_subfolder_is_skipped` | Fixed | [omop-part-in-subfolder-is-skipped](bugs/omop-part-in-subfolder-is-skipped.md) |
 | `omop_postgres_utc_midnights` | Fixed | [omop-postgres-utc-midnights](bugs/omop-postgres-utc-midnights.md) |
 | `omop_utf16_part_is_skipped` | Fixed | [omop-utf16-part-is-skipped](bugs/omop-utf16-part-is-skipped.md) |
 | `one_site_with_repeat_stays_widens_others` | Fixed | [one-site-with-repeat-stays-widens-others](bugs/one-site-with-repeat-stays-widens-others.md) |
@@ -548,3 +554,19 @@ The ids come first, then the outside cases, and then the testers' finds.
 | `stricter_policy_put_back_is_lost` | Fixed | [stricter-policy-put-back-is-lost](bugs/stricter-policy-put-back-is-lost.md) |
 | `policy_link_is_cut_by_put_back` | Fixed | [policy-link-is-cut-by-put-back](bugs/policy-link-is-cut-by-put-back.md) |
 | `bar_dated_ahead_is_undone` | Fixed | [bar-dated-ahead-is-undone](bugs/bar-dated-ahead-is-undone.md) |
+| `screen_landmark_swaps_arms` (W74) | Open | [screen-landmark-swaps-arms](bugs/screen-landmark-swaps-arms.md) |
+| `late_points_drag_curve_down` (W75) | Open | [late-points-drag-curve-down](bugs/late-points-drag-curve-down.md) |
+| `restore_drops_offline_newcomer` (W77) | Open. A fix is unmerged | [restore-drops-offline-newcomer](bugs/restore-drops-offline-newcomer.md) |
+| `bar_on_stopped_machine_stays_there` (L13) | Open. A fix is unmerged | [bar-on-stopped-machine-stays-there](bugs/bar-on-stopped-machine-stays-there.md) |
+| `stays_with_no_end` (W78) | Open. A fix is unmerged | [stays-with-no-end](bugs/stays-with-no-end.md) |
+| `exposures_with_no_length` (W78) | Open. A fix is unmerged | [exposures-with-no-length](bugs/exposures-with-no-length.md) |
+| `deaths_dated_by_month` (W78) | Open. A fix is unmerged | [deaths-dated-by-month](bugs/deaths-dated-by-month.md) |
+| `outcomes_coded_after_death` (W78) | Open. A fix is unmerged | [outcomes-coded-after-death](bugs/outcomes-coded-after-death.md) |
+| `omop_day_zero_in_the_west` (W78) | Open. A fix is unmerged | [omop-day-zero-in-the-west](bugs/omop-day-zero-in-the-west.md) |
+| `same_day_events_are_censored` (W79) | Open | [same-day-events-are-censored](bugs/same-day-events-are-censored.md) |
+| `thousands_points_read_as_decimals` (W80) | Open | [thousands-points-read-as-decimals](bugs/thousands-points-read-as-decimals.md) |
+| `omop_quoted_note_stops_site` (R26) | Open | [omop-quoted-note-stops-site](bugs/omop-quoted-note-stops-site.md) |
+| `screen_arm_of_blanks_is_empty` (R27) | Open | [screen-arm-of-blanks-is-empty](bugs/screen-arm-of-blanks-is-empty.md) |
+| `limits_assumed_even_weights` | Fixed for the main outcome | [limits-assumed-even-weights](bugs/limits-assumed-even-weights.md) |
+| `prior_secondary_outcome_unbalances_arms` | Fixed for large sites. A quarter of the bias stays at 25 sites of 400 rows |  |
+| `later_death_competes_with_secondary` (W76) | Fixed for secondary outcomes |  |

@@ -1036,3 +1036,28 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [withdrawn-disk-follows-rejoining](withdrawn-disk-follows-rejoining.md) | A disk that said "withdrawn" rejoined by itself |
 | [year-of-birth-zero](year-of-birth-zero.md) | A year of birth of 0 made patients 2,000 years old |
 | [zero-date-gives-everyone-the-outcome](zero-date-gives-everyone-the-outcome.md) | Day zero for the living gave everyone the outcome |
+
+## From the last checks of 0.6.0
+
+| Entry | Subject |
+|---|---|
+| [bar-on-a-full-disk](bar-on-a-full-disk.md) | A bar that was saved on a full disk did not reach the standby (L10) |
+| [bar-on-stopped-machine-stays-there](bar-on-stopped-machine-stays-there.md) | `bar_on_stopped_machine_stays_there` (L13) |
+| [blank-secondary-blamed-on-deaths](blank-secondary-blamed-on-deaths.md) | A secondary outcome's blanks were blamed on the competing event |
+| [deaths-dated-by-month](deaths-dated-by-month.md) | `deaths_dated_by_month` (W78) |
+| [exposures-with-no-length](exposures-with-no-length.md) | `exposures_with_no_length` (W78) |
+| [late-points-drag-curve-down](late-points-drag-curve-down.md) | `late_points_drag_curve_down` (W75) |
+| [later-death-competes-with-secondary](later-death-competes-with-secondary.md) | A later death competed with an outcome that was no longer followed |
+| [limits-assumed-even-weights](limits-assumed-even-weights.md) | The limit on a patient assumed even weights |
+| [old-file-lifts-later-bars](old-file-lifts-later-bars.md) | An old policy file lifted later bars (L12) |
+| [omop-day-zero-in-the-west](omop-day-zero-in-the-west.md) | `omop_day_zero_in_the_west` (W78) |
+| [omop-quoted-note-stops-site](omop-quoted-note-stops-site.md) | `omop_quoted_note_stops_site` (R26) |
+| [outcomes-coded-after-death](outcomes-coded-after-death.md) | `outcomes_coded_after_death` (W78) |
+| [prior-secondary-outcome-unbalances-arms](prior-secondary-outcome-unbalances-arms.md) | Leaving out earlier cases unbalanced a secondary outcome's arms |
+| [restore-drops-offline-newcomer](restore-drops-offline-newcomer.md) | `restore_drops_offline_newcomer` (W77) |
+| [same-day-events-are-censored](same-day-events-are-censored.md) | `same_day_events_are_censored` (W79) |
+| [screen-arm-of-blanks-is-empty](screen-arm-of-blanks-is-empty.md) | `screen_arm_of_blanks_is_empty` (R27) |
+| [screen-landmark-swaps-arms](screen-landmark-swaps-arms.md) | `screen_landmark_swaps_arms` (W74) |
+| [start-noted-in-another-history](start-noted-in-another-history.md) | A count from an old disk could be written to the true ledger |
+| [stays-with-no-end](stays-with-no-end.md) | `stays_with_no_end` (W78) |
+| [thousands-points-read-as-decimals](thousands-points-read-as-decimals.md) | `thousands_points_read_as_decimals` (W80) |
