@@ -53,5 +53,6 @@ if __name__ == "__main__":
             ).T
         print(
             *world,
-            f"bias {errors.mean():.3f} sd {errors.std():.3f} stated {stated.mean():.3f} covers {covers.mean():.0%}",
+            f"bias {errors.mean():.3f} sd {errors.std():.3f}",
+            f"stated {stated.mean():.3f} covers {covers.mean():.0%}",
         )

@@ -1,8 +1,9 @@
-"""Widths on sound data. Run it under two releases, and compare the files: paired_widths.py OUT DRAWS [WORLD...]"""
+"""Widths on sound data. Run it under two releases: paired_widths.py OUT DRAWS [WORLD...]"""
 
 import json
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import numpy as np
 from scipy.special import expit
@@ -77,5 +78,5 @@ def draw(world, seed):
 
 if __name__ == "__main__":
     jobs = [(world, seed) for world in sys.argv[3:] or WORLDS for seed in range(int(sys.argv[2]))]
-    with ProcessPoolExecutor(3) as pool, open(sys.argv[1], "w") as out:
+    with ProcessPoolExecutor(3) as pool, Path(sys.argv[1]).open("w") as out:
         json.dump(list(pool.map(draw, *zip(*jobs, strict=True))), out)
