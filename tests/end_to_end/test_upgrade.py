@@ -11,7 +11,7 @@ from fedeffect.combining.bundle import audit
 from tests.end_to_end.network import PATIENCE_S, Network
 
 HOMES = sorted((Path(__file__).parents[1] / "fixtures" / "homes").glob("*.tar.xz"))
-SAME_PROTOCOL = {"0.6.0.tar.xz"}
+SAME_PROTOCOL = set()
 """Only these homes' published studies still take a late site's answer."""
 
 

@@ -1,9 +1,11 @@
-"""Sends a stored estimate to the code of its own method. Nothing else imports `fedeffect.frozen`.
+"""Sends a stored estimate to the code of its own method. Nothing else imports `fedeffect_frozen`.
 
 Imports are made on first use, so that a coordinator never loads the old methods, nor an audit Arrow.
 """
 
 from collections.abc import Mapping
+from importlib import import_module
+from types import ModuleType
 
 import msgspec
 import numpy as np
@@ -13,9 +15,12 @@ from fedeffect.combining.estimate.types import Estimate, Interval
 from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.combining.profile_columns import ProfileColumns
 from fedeffect.exact.message import Message
-from fedeffect.frozen import LAST_METHOD, method5
+from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import BadSummary, NonContributor
 from fedeffect.messages.summaries import check_summary
+
+_EARLIEST_PACKAGE = 4
+"""`fedeffect_frozen.method4` also computes methods 1 to 3."""
 
 
 def recompute(
@@ -24,16 +29,11 @@ def recompute(
     """The estimate that the summaries give, after the checks that a coordinator made as each arrived."""
     stored = Estimate.decode(estimate)
     asked = request.meta.get("method", 1)
-    if asked != stored.method and max(asked, stored.method) > LAST_METHOD:
+    if asked != stored.method and max(asked, stored.method) > _EARLIEST_PACKAGE:
         raise ValueError(f"Its request is of method {asked}, so not method {stored.method}.")
-    if stored.method <= LAST_METHOD:
-        from fedeffect.frozen import audit
-
-        return audit.recompute(estimate, request.encode(), _encoded(summaries))
-    if stored.method == method5.METHOD:
-        from fedeffect.frozen.method5 import audit as audit5
-
-        return audit5.recompute(estimate, request.encode(), _encoded(summaries), _opened(opening))
+    if stored.method < METHOD:
+        frozen = _frozen(stored.method, "audit")
+        return frozen.recompute(estimate, request.encode(), _encoded(summaries), _opened(opening))
     for site, summary in summaries.items():
         try:
             check_summary(request, site, summary)
@@ -50,14 +50,8 @@ def recompute(
 
 
 def profile_columns(method: int, request: Message, looks_like_a_date: str) -> ProfileColumns:
-    if method <= LAST_METHOD:
-        from fedeffect.frozen import predict
-
-        return msgspec.json.decode(predict.columns(request.encode()), type=ProfileColumns)
-    if method == method5.METHOD:
-        from fedeffect.frozen.method5 import predict as predict5
-
-        return msgspec.json.decode(predict5.columns(request.encode()), type=ProfileColumns)
+    if method < METHOD:
+        return msgspec.json.decode(_frozen(method, "predict").columns(request.encode()), type=ProfileColumns)
     return ProfileColumns.of(request, looks_like_a_date)
 
 
@@ -71,23 +65,23 @@ def answers(
     opening: Message | None = None,
 ) -> list[Interval | str]:
     """An interval for each of the `rows` profiles, or a sentence that says why there is none."""
-    if method > method5.METHOD:
+    if method == METHOD:
         from fedeffect.combining import prediction
 
         return prediction.answers(request, summaries, profiles, rows, site, opening)
-    asked, sent, given = request.encode(), _encoded(summaries), _streamed(profiles)
-    if method == method5.METHOD:
-        from fedeffect.frozen.method5 import predict as predict5
-
-        text = predict5.answers(asked, sent, _opened(opening), given, rows, site)
-    else:
-        from fedeffect.frozen import predict
-
-        text = predict.answers(asked, sent, method, given, rows, site)
+    # Methods 1 to 4 sealed nothing, and their shared code is told which of them to follow.
+    method_or_opening = method if method <= _EARLIEST_PACKAGE else _opened(opening)
+    text = _frozen(method, "predict").answers(
+        request.encode(), _encoded(summaries), method_or_opening, _streamed(profiles), rows, site
+    )
     found = msgspec.json.decode(text, type=list[Interval | str] | str)
     if isinstance(found, str):
         raise PredictionError(found)
     return found
+
+
+def _frozen(method: int, entry_point: str) -> ModuleType:
+    return import_module(f"fedeffect_frozen.method{max(method, _EARLIEST_PACKAGE)}.{entry_point}")
 
 
 def _encoded(summaries: Mapping[str, Message]) -> dict[str, bytes]:

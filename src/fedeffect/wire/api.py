@@ -10,7 +10,7 @@ MemberState = Literal[State, "unsubmitted"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
 Trouble = Literal["table", "disk_full", "disk", "policy", "machine", "unconfirmed"]
 
-PROTOCOL = 6
+PROTOCOL = 7
 """The version of the rounds' messages. A release raises it if the one before could refuse or misread them.
 
 A site answers only requests of its own protocol, and waits while the coordinators have another. A study that

@@ -4,31 +4,33 @@ import json
 import os
 import subprocess
 import sys
+from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
-from fedeffect import frozen
 from fedeffect.combining.bundle import audit
 from fedeffect.exact.message import sha256
+from fedeffect.messages.methods import METHOD
 from tests.fixtures.make_bundles import KINDS, KINDS_SINCE_METHOD_5
 from tests.fixtures.stored_predictions import FOLDER, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
 PINNED = json.loads(PREDICTIONS.read_text())
-FROZEN = "434113429b7775f7a2b9a18c086d5bdf8321d8d80d0a29659481a097129912e9"
-FROZEN_5 = "8beab64152f96f90bda470f69aef22f793b1baf9c2422bb0dde52f5511413e48"
+FROZEN = {
+    4: "051d23323779a1beec1bc1d8c50067c1b65bdc16c0a16b3a7cfe364f49089216",
+    5: "a80e829c2aa5913c517d0693deaaed8078baff7864ccde9bfbd488104dc12aaa",
+    6: "074ced9c0ceddf2d27db34ff457200ce1a851fbce786c0830666c433ba455bd0",
+}
 PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 
 
-def test_every_kind_of_study_is_stored_for_the_last_frozen_method():
-    assert {f"method{frozen.LAST_METHOD}-{kind}.zip" for kind in KINDS} <= {path.name for path in STORED}
-
-
-def test_every_kind_of_study_is_stored_for_method_5():
-    assert {f"method5-{kind}.zip" for kind in KINDS | KINDS_SINCE_METHOD_5} <= {path.name for path in STORED}
+@pytest.mark.parametrize("method", range(4, METHOD))
+def test_every_kind_of_study_is_stored_for_each_frozen_method(method):
+    kinds = KINDS | KINDS_SINCE_METHOD_5 if method >= 5 else KINDS
+    assert {f"method{method}-{kind}.zip" for kind in kinds} <= {path.name for path in STORED}
 
 
 @pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
@@ -41,19 +43,21 @@ def test_a_stored_bundle_predicts_what_it_first_did(name):
     assert predictions_digest(FOLDER / name) == PINNED[name]
 
 
-@pytest.mark.parametrize(("folder", "pinned"), [(".", FROZEN), ("method5", FROZEN_5)], ids=["1-4", "5"])
-def test_the_frozen_methods_are_unchanged(folder, pinned):
+@pytest.mark.parametrize("method", range(4, METHOD))
+def test_the_frozen_methods_are_unchanged(method):
     """A change here can alter a published estimate in a branch that no stored bundle reaches."""
-    root = Path(frozen.__file__).parent / folder
+    root = Path(find_spec(f"fedeffect_frozen.method{method}").origin).parent
     listing = sorted(f"{path.relative_to(root)} {sha256(path.read_bytes())}" for path in root.rglob("*.py"))
-    assert sha256("\n".join(line for line in listing if not line.startswith("method5/")).encode()) == pinned
+    assert sha256("\n".join(listing).encode()) == FROZEN[method]
 
 
 def test_the_frozen_methods_load_nothing_else_of_the_package():
-    doors = [f"fedeffect.frozen.{door}" for door in ("audit", "predict", "method5.audit", "method5.predict")]
-    script = f"import sys, {', '.join(doors)}; print(*sys.modules)"
+    entries = [
+        f"fedeffect_frozen.method{method}.{name}" for method in FROZEN for name in ("audit", "predict")
+    ]
+    script = f"import sys, {', '.join(entries)}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
-    assert {name.split(".")[1] for name in loaded if name.startswith("fedeffect.")} == {"frozen"}
+    assert {name.split(".")[0] for name in loaded if name.startswith("fedeffect")} == {"fedeffect_frozen"}
 
 
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():

@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.frozen.combining.estimate.assemble import combine
-from fedeffect.frozen.exact.message import Message
+from fedeffect_frozen.method4.combining.estimate.assemble import combine
+from fedeffect_frozen.method4.exact.message import Message
 from tests.estimation.pipeline.wards import check, run
 
 SMALL_STUDIES = Path(__file__).parents[2] / "fixtures" / "small_studies-0.4.0.zip"

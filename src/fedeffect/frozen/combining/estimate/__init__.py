@@ -1,1 +1,0 @@
-"""Each part of the published estimate, with its intervals, diagnostics and warnings."""

@@ -1,1 +1,0 @@
-"""Score summaries, decoded into sums on the outcome's own scale."""

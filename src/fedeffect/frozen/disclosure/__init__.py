@@ -1,5 +1,0 @@
-"""What may leave a site: small-cell rules and noise, so that no figure singles out a few patients.
-
-A site runs `protect.protect` on every draft. It sees a site's exact sums, but no rows. A coordinator runs
-only `pooled_gradient`, on sums that have already left their sites.
-"""

@@ -1,1 +1,0 @@
-"""Messages about a cohort: sites' profiles, the network's coding conventions, and the shared encoding."""

@@ -1,1 +1,0 @@
-"""What a study asks, and the rows that it asks about."""

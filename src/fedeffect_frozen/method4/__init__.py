@@ -1,0 +1,1 @@
+"""Methods 1 to 4, as release 0.4.0 had them."""

@@ -1,0 +1,149 @@
+"""What an estimate says of the OMOP tables behind it: their versions, and what was adjusted for."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+import msgspec
+
+from ...exact.message import Message
+from ...messages.cohort.provenance import SiteProvenance, read_provenance
+from ...study.model import Question
+from ...study.omop import columns
+from ...study.omop.checks import unused_sets
+from ...study.omop.design import design_of
+from ...study.omop.events import Domain
+from ...study.spelling import some_of
+
+_MANY_UNMAPPED_PERCENT = 20  # a judgement
+_MOST_NAMED = 8
+
+
+class OmopSource(msgspec.Struct, frozen=True, kw_only=True):
+    """One site's tables. A version that they do not state is null."""
+
+    release: str | None
+    vocabulary: str | None
+    unmapped_percent: dict[Domain, int]
+    """Of its patients' records before day 0, to the nearest 10."""
+    differing_sets: tuple[str, ...]
+    """The concept sets that resolve to other concepts than at most sites."""
+    unusable_sets: tuple[str, ...]
+
+
+class Labels(msgspec.Struct, frozen=True):
+    """What a reader should call the arms, and the measurements among the covariates."""
+
+    treated: str
+    control: str
+    covariates: dict[str, str]
+
+
+def labels(question: Question, summaries: Mapping[str, Message]) -> Labels:
+    names: dict[str, str] = {}
+    for site in sorted(summaries):
+        names = read_provenance(question, summaries[site]).measurement_names | names
+    design = design_of(question)
+    first, second = design.arms
+    return Labels(second, f"no {second}", names) if design.entry else Labels(first, second, names)
+
+
+def describe(question: Question, summaries: Mapping[str, Message]) -> tuple[dict[str, OmopSource], list[str]]:
+    """Each site's source, and the warnings about them and about the concept sets."""
+    sites = {site: read_provenance(question, summaries[site]) for site in sorted(summaries)}
+    usual = {}
+    for name in sorted(question.concepts or ()):
+        votes = Counter(site.set_hashes[name] for site in sites.values() if site.set_hashes[name])
+        usual[name] = max(votes, key=votes.__getitem__, default=0)
+    sources = {
+        name: OmopSource(
+            release=site.release or None,
+            vocabulary=site.vocabulary or None,
+            unmapped_percent=site.unmapped_percent,
+            differing_sets=tuple(each for each in usual if site.set_hashes[each] not in (0, usual[each])),
+            unusable_sets=tuple(each for each in usual if not site.set_hashes[each]),
+        )
+        for name, site in sites.items()
+    }
+    return sources, [*_of_sets(question, sites, sources), *_of_unrecorded(sites), *_of_unmapped(sources)]
+
+
+def adjustment_warning(question: Question) -> str:
+    """For a cohort that is too small for the sparse stage."""
+    named = [name for name in question.covariates if not columns.measured(name)]
+    measurements = len(question.covariates) - len(named)
+    adjusted = some_of(named, _MOST_NAMED)
+    if measurements:
+        adjusted += f", and the latest value of {measurements} measurement{'s' * (measurements > 1)}"
+    return (
+        f"The estimate is adjusted only for {adjusted}. Too few patients share any other condition, drug or "
+        "procedure for it to be used, so the estimate may be confounded by those. To adjust for a concept "
+        "set, list it in `covariates`."
+    )
+
+
+def _of_sets(
+    question: Question, sites: Mapping[str, SiteProvenance], sources: Mapping[str, OmopSource]
+) -> Iterator[str]:
+    unused = unused_sets(question)
+    if unused:
+        yield f"The study defines concept sets that it does not use: {some_of(unused, _MOST_NAMED)}."
+    used = sorted({*(question.concepts or ())} - {*unused})
+    differing = {name: [site for site in sources if name in sources[site].differing_sets] for name in used}
+    unusable = {name: [site for site in sources if name in sources[site].unusable_sets] for name in used}
+    if any(differing.values()):
+        yield (
+            "Some concept sets stand for other concepts at some sites than at the rest, as in another "
+            f"version of the vocabulary: {_by_set(differing)}."
+        )
+    if any(unusable.values()):
+        yield (
+            "Some concept sets are blank at some sites, which do not allow them, lack their table, or do not "
+            f"have each of their ids as a standard concept: {_by_set(unusable)}. Check the ids."
+        )
+    recorded = set().union(*(site.recorded_sets for site in sites.values()))
+    if rare := [name for name in used if name not in recorded and len(unusable[name]) < len(sites)]:
+        yield (
+            "No site has more than a few patients with a record in these concept sets: "
+            f"{some_of(rare, _MOST_NAMED)}. If that is a surprise, check their ids."
+        )
+
+
+def _by_set(sites: Mapping[str, list[str]]) -> str:
+    listed = (f"{name} (at {some_of(where, _MOST_NAMED)})" for name, where in sites.items() if where)
+    return some_of(listed, _MOST_NAMED, "; ")
+
+
+def _of_unrecorded(sites: Mapping[str, SiteProvenance]) -> Iterator[str]:
+    outcomes = sorted(set().union(*(its.unrecorded_outcomes for its in sites.values())))
+    if outcomes:
+        where = {
+            name: [site for site in sites if name in sites[site].unrecorded_outcomes] for name in outcomes
+        }
+        yield (
+            "Some sites' whole databases have next to no record of an outcome that others record, so they "
+            f"are left out of it: {_by_set(where)}."
+        )
+    if interrupted := [site for site, its in sites.items() if its.has_outage]:
+        yield (
+            f"A table of outcomes has no records for months at {some_of(interrupted, _MOST_NAMED)}, though "
+            "observation periods go on. Nobody there counts as observed in those months."
+        )
+    if deathless := [site for site, its in sites.items() if not its.has_deaths]:
+        yield (
+            f"The death table is absent or empty at {some_of(deathless, _MOST_NAMED)}. Nobody counts as "
+            "having died there, so death does not compete with the outcome, and risks may be misstated."
+        )
+
+
+def _of_unmapped(sources: Mapping[str, OmopSource]) -> Iterator[str]:
+    many = [
+        f"about {percent}% of {domain} records at {site}"
+        for site, source in sources.items()
+        for domain, percent in source.unmapped_percent.items()
+        if percent >= _MANY_UNMAPPED_PERCENT
+    ]
+    if many:
+        yield (
+            f"Many records have no standard concept: {some_of(many, _MOST_NAMED, '; ')}. They match no "
+            "concept set, so outcomes and history are undercounted there."
+        )

@@ -1,0 +1,23 @@
+"""The transfer matrix in a result: in full for a small network, and as two factors for a large one."""
+
+import numpy as np
+
+from ...combining.estimate.types import Factors, Transfer, rounded_rows
+from ...combining.transfer.posterior import LowRank
+from ...exact.linalg import matmul
+
+MOST_IN_FULL = 200  # sites, by judgement: the full matrix is simpler to read, but grows with their square
+_LARGEST = 99_999  # factors are five-digit integers, good to 0.0002 in a weight (journal/large-estimates.md)
+
+
+def published(names: tuple[str, ...], weights: LowRank) -> Transfer:
+    if len(names) <= MOST_IN_FULL:
+        rows = rounded_rows(matmul(weights.left, weights.right.T) + np.diag(weights.own), 1e8)
+        return Transfer(names, tuple(map(tuple, rows.tolist())))
+    steps = np.maximum(np.max(np.abs(weights.right), 0), 1e-100) / _LARGEST
+    left = weights.left * steps
+    unit = max(float(np.max(np.abs(left))), 1e-100) / _LARGEST
+    borrower, lender = (np.rint(part).astype(np.int64) for part in (left / unit, weights.right / steps))
+    used = borrower.any(0)
+    first, second = (tuple(map(tuple, part[:, used].tolist())) for part in (borrower, lender))
+    return Transfer(names, factors=Factors(first, second, unit))

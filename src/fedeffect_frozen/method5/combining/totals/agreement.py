@@ -1,0 +1,308 @@
+"""What the sites' own effects and traits say: who borrows from whom, and who is unlike the rest.
+
+It reads only the summaries' open parts, so it can decide which sites are opened together. A site's *level* is
+its own effect less what is expected for its patients, so a different mix or baseline risk is no disagreement.
+"""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import lru_cache
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from ...combining.totals.baselines import Baselines
+from ...combining.totals.batches import added
+from ...combining.totals.copies import same_patients
+from ...combining.totals.effect_function import symmetric
+from ...combining.totals.figures import Pooled
+from ...combining.totals.gaps import Gaps
+from ...combining.totals.mirrors import Mirrors
+from ...combining.totals.omitted_bias import Foreseen
+from ...combining.totals.reading import Reading
+from ...combining.totals.stating import Contrast
+from ...combining.transfer.apart import FEWEST_SITES, lying_apart, seem_mirrored
+from ...combining.transfer.discordance import MARGIN, judge
+from ...combining.transfer.evidence import EvidenceSums, Flags, median
+from ...combining.transfer.posterior import Borrowing, borrow
+from ...exact.linalg import diagonal, dot
+from ...exact.maths import Floats, floats, total
+from ...exact.message import Message
+from ...messages.pooled import PooledScore
+from ...messages.score.traits import patients_read, read_traits
+from ...messages.sums import Total
+from ...support.caching import cached_property
+
+Standing = Literal["agreeing", "discordant", "apart", "exposed", "refused"]
+"""A site is `apart` if it is unlike others that cannot overrule it. One that is `exposed` lacks a covariate,
+and may have a bias that the others do not. One that is `refused` does not contribute."""
+
+MOST_TIMES = 4.0
+"""What a site lacks can explain up to so many times the bias that the models foresee, since they know only
+the other sites' patients."""
+_BORROWED_DEGREES = 4.0
+_IMPOSSIBLE = "Its sums give a risk far outside 0 to 1, so its models or its computation are at fault."
+
+
+class Level(NamedTuple):
+    """In standardised units."""
+
+    estimate: float
+    standard_error: float
+    degrees_of_freedom: float
+    allowance: float
+
+
+@dataclass(frozen=True)
+class Agreement:
+    """Its arrays run over `names`, the sites that have an effect of their own and are not refused."""
+
+    effects: dict[str, Reading]
+    traits: dict[str, Total]
+    gaps: Gaps
+    standing: dict[str, Standing]
+    """Of every site."""
+    refused: dict[str, str]
+    """With the reasons."""
+    intercept: float
+    """The value of the first feature of the modifiers."""
+    has_majority: bool = True
+    borrowing: Borrowing | None = None
+    """Of the levels. It is None if no site has one."""
+
+    @classmethod
+    def of(cls, request: PooledScore, summaries: Mapping[str, Message]) -> "Agreement":
+        """The last one is kept, since the estimate needs that which grouped the sites."""
+        return cls._of(request, tuple(sorted(summaries.items())))
+
+    @staticmethod
+    @lru_cache(maxsize=1)
+    def _of(request: PooledScore, ordered: tuple[tuple[str, Message], ...]) -> "Agreement":
+        summaries = dict(ordered)
+        effects = {}
+        traits = {}
+        impossible = {}
+        for site, summary in summaries.items():
+            if (found := read_traits(site, summary)).sums:
+                traits[site] = found
+            if plan := request.own_plan(summary):
+                reading = Reading(
+                    Pooled(plan, [request.own_total(site, summary, plan)]), request.encoding, 0.0
+                )
+                if reading.headline is not None:
+                    effects[site] = reading
+                if reading.headline is not None and is_impossible(reading.headline):
+                    impossible[site] = _IMPOSSIBLE
+        rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
+        gaps = Gaps.of(request, summaries, rows)
+        intercept = float(request.features.scales[0]) if request.features else 1.0
+        unjudged = Agreement(effects, traits, gaps, dict.fromkeys(summaries, "agreeing"), {}, intercept)
+        mirrors = Mirrors.of(request.header, traits, len(summaries), unjudged._opposite())
+        arms = request.plan.headline.whom.rows
+        kept = unjudged.without(mirrors.refused | impossible)
+        return kept._judged(mirrors.doubts, min(arms) / sum(arms))
+
+    def without(self, reasons: Mapping[str, str]) -> "Agreement":
+        """With these sites refused. The others keep their standing, which may have fixed their batches."""
+        kept = replace(
+            self,
+            effects={site: reading for site, reading in self.effects.items() if site not in reasons},
+            traits={site: traits for site, traits in self.traits.items() if site not in reasons},
+            standing=self.standing | dict.fromkeys(reasons, "refused"),
+            refused={**self.refused, **reasons},
+        )
+        return replace(kept, borrowing=kept._borrowed())
+
+    @cached_property
+    def names(self) -> tuple[str, ...]:
+        return tuple(self.effects)
+
+    @cached_property
+    def places(self) -> dict[str, int]:
+        return {site: at for at, site in enumerate(self.names)}
+
+    @cached_property
+    def own(self) -> tuple[Reading, ...]:
+        return tuple(self.effects.values())
+
+    @cached_property
+    def expected(self) -> Floats:
+        """The effect for each site's patients. Its own risk counts, unless its outcomes are in doubt."""
+        is_doubted = self._among(self.sites("discordant") + self.sites("apart"))
+        return self._by_models + self.baselines.shifts * ~is_doubted
+
+    @cached_property
+    def baselines(self) -> Baselines:
+        return Baselines.of(self.own, list(map(self.traits.get, self.names)), self._by_models)
+
+    @cached_property
+    def _by_models(self) -> Floats:
+        """The effect that the shared models give each site's patients, or the usual one if they cannot."""
+        of_blanks = [self.gaps.foreseen.get(site, Foreseen()).of_blanks for site in self.names]
+        found = floats(list(map(_expected, self.own))) - of_blanks
+        is_off_scale = self._among(self.gaps.off_scale)
+        if not is_off_scale.all():
+            found[is_off_scale] = np.median(found[~is_off_scale])
+        return found
+
+    @cached_property
+    def levels(self) -> list[Level]:
+        """Noise can make a small site's variance far too low, and so unsure that no gap would be beyond
+        chance. So a low one is drawn towards that which is usual for its rows."""
+        levels = list(map(_level, self.own, self.expected.tolist()))
+        if not levels:
+            return []
+        estimates, errors, degrees, allowances = floats(levels).T
+        rows = self._usual[0]
+        variances = errors * errors
+        lacking = np.maximum(median(rows * variances) / rows - variances, 0.0)
+        degrees = degrees + _BORROWED_DEGREES
+        errors = np.sqrt(variances + lacking * _BORROWED_DEGREES / degrees)
+        return [Level(*each) for each in np.column_stack([estimates, errors, degrees, allowances]).tolist()]
+
+    @cached_property
+    def copies(self) -> list[tuple[str, ...]]:
+        return same_patients(self.traits, self.gaps.rows)
+
+    @property
+    def groups(self) -> dict[str, tuple[Standing, str]]:
+        """Sites are opened together if these are equal. Either of two that lie apart may be the sound one."""
+        apart = self.sites("apart")
+        return {
+            site: (its, site * (site in apart and len(apart) == 2)) for site, its in self.standing.items()
+        }
+
+    def sites(self, standing: Standing) -> list[str]:
+        return [site for site, its in self.standing.items() if its == standing]
+
+    def expected_over(self, sites: Collection[str]) -> float:
+        """A site with no effect of its own is taken to have the usual patients."""
+        places = [self.places[site] for site in sites if site in self.places]
+        rows, usual = self._usual
+        excess = dot(rows[places], self.expected[places] - usual)
+        return usual + float(excess) / sum(self.gaps.rows[site] for site in sites)
+
+    @cached_property
+    def _usual(self) -> tuple[Floats, float]:
+        rows = floats([self.gaps.rows[site] for site in self.names])
+        return rows, float(dot(rows, self.expected)) / max(float(total(rows)), 1.0)
+
+    def expected_outcome(self, sites: Collection[str]) -> float:
+        """The mean outcome that the shared models give these sites' patients, midway between the arms."""
+        traits = [self.traits[site] for site in sites if site in self.traits]
+        rows = floats([self.gaps.rows[each.sites[0]] for each in traits])
+        means = floats([each.sums["expected outcomes"][0] / patients_read(each) for each in traits])
+        return float(dot(rows, means)) / max(float(total(rows)), 1.0)
+
+    def _among(self, sites: Collection[str]) -> Flags:
+        chosen = set(sites)
+        return np.array([site in chosen for site in self.names], bool)
+
+    def _borrowed(self) -> Borrowing | None:
+        """Discordant sites lend nothing, or they would bias their own replacement."""
+        if not self.names:
+            return None
+        sums = _evidence(self.levels, self.own, self.intercept)
+        sums.gram[self._among(self.gaps.shapeless)] = 0.0
+        return borrow(sums, off_support=self._among(self.sites("discordant")))
+
+    def _opposite(self) -> list[str]:
+        """The site, if there is just one, whose effect mirrors those of two or more others."""
+        if len(self.names) < FEWEST_SITES:
+            return []
+        estimates, errors, _, allowances = floats(self.levels).T
+        found = seem_mirrored(estimates + self.expected, estimates, errors * errors, allowances, 0 * errors)
+        return [self.names[int(np.argmax(found))]] if np.count_nonzero(found) == 1 else []
+
+    def _judged(self, doubts: Mapping[str, float], smaller_arm: float) -> "Agreement":
+        exposed = self.gaps.exposed(self.sites("agreeing"), smaller_arm)
+        standing = dict(self.standing)
+        standing.update((site, "exposed") for site in exposed)
+        if self.borrowing is None:
+            return replace(self, standing=standing)
+        levels = self._excusing_gaps(exposed)
+        # A site with a modifier on a scale of its own may have patients unlike any others.
+        own = self.borrowing.effect + self.expected
+        implied = self.borrowing.implied + self.expected
+        is_mirrored = 2 * np.abs(own + implied) < np.abs(own - implied)
+        by_scale = floats([MOST_TIMES * self.gaps.off_scale.get(site, 0.0) for site in self.names])
+        by_scale[is_mirrored] = 0.0
+        levels = _moved(levels, -self.baselines.explained(floats(levels)[:, 0] - self.borrowing.implied))
+        found = judge(self.borrowing, _excused(levels, by_scale))
+        apart = self._apart(levels, ~found.discordant, doubts)
+        for site, is_discordant, is_apart in zip(self.names, found.discordant, apart, strict=True):
+            if is_discordant or is_apart:
+                standing[site] = "discordant" if is_discordant else "apart"
+        judged = replace(self, standing=standing, has_majority=found.has_majority)
+        return judged.without({}) if (found.discordant | apart).any() else judged
+
+    def _excusing_gaps(self, exposed: Sequence[str]) -> list[Level]:
+        """A gap that a lacking covariate can explain is weighed as such, whichever side has more sites."""
+        if not exposed:
+            return self.levels
+        is_exposed = self._among(exposed)
+        is_fewer = is_exposed if 2 * np.count_nonzero(is_exposed) <= len(is_exposed) else ~is_exposed
+        return _excused(self.levels, floats(is_fewer) * (MOST_TIMES * self.gaps.over(exposed).most))
+
+    def _apart(self, levels: Sequence[Level], among: Flags, doubts: Mapping[str, float]) -> Flags:
+        assert self.borrowing is not None
+        estimates, errors, degrees, allowances = floats(levels)[among].T
+        variances = errors * errors
+        immaterial = allowances + MARGIN * self.borrowing.evidence.scaling.unit
+        effects = (floats(self.levels)[:, 0] + self.expected)[among]
+        # A site that miscounts its outcome has the usual ratio too.
+        estimates = np.where(self.baselines.is_extreme[among], effects - self._by_models[among], estimates)
+        has_kin = self.borrowing.family.any() & (total(self.borrowing.shrinkages[0].in_core) > 0.5)
+        found = np.zeros(len(levels), bool)
+        doubted = floats([doubts.get(site, 0.0) for site in self.names])
+        found[among] = lying_apart(estimates, variances, degrees, immaterial)
+        found[among] |= seem_mirrored(effects, estimates, variances, immaterial, doubted[among])
+        found &= (doubted >= 1) | ~has_kin
+        return found
+
+
+def _moved(levels: Sequence[Level], moves: Floats) -> list[Level]:
+    pairs = zip(levels, moves.tolist(), strict=True)
+    return [level._replace(estimate=level.estimate + move) for level, move in pairs]
+
+
+def _excused(levels: Sequence[Level], excuses: Floats) -> list[Level]:
+    pairs = zip(levels, excuses.tolist(), strict=True)
+    return [level._replace(allowance=level.allowance + excuse) for level, excuse in pairs]
+
+
+def is_impossible(effect: Contrast) -> bool:
+    """Chance and noise can take a risk a little outside 0 to 1. Only a fault takes it further."""
+    outside = np.abs(effect.arms.values - 0.5) - 0.5
+    return effect.is_risk and bool((outside > 0.05 + 6 * np.sqrt(diagonal(effect.arms.covariance))).any())
+
+
+def _expected(reading: Reading) -> float:
+    expected = reading.totals.part("expected")
+    assert expected is not None and reading.headline is not None
+    return float(expected.values[0] / reading.headline.arms.denominators[0])
+
+
+def _level(reading: Reading, expected: float) -> Level:
+    effect = reading.headline
+    assert effect is not None
+    return Level(effect.estimate - expected, effect.standard_error, effect.arms.degrees, effect.allowance)
+
+
+def _evidence(levels: Sequence[Level], readings: Sequence[Reading], intercept: float) -> EvidenceSums:
+    rows = floats([total(reading.rows) for reading in readings])
+    own = floats([level.estimate for level in levels])
+    variance = np.square([level.standard_error for level in levels])
+    shapes = zip(*(_shape(reading, intercept) for reading in readings), strict=True)
+    return EvidenceSums(rows, own, variance, *map(floats, shapes))
+
+
+def _shape(reading: Reading, intercept: float) -> tuple[Floats, Floats, float, float]:
+    """The regression of a site's departures on the modifiers: its Gram matrix and pull, and their noise."""
+    parts = added(reading.totals.batches, "gram", "pull")
+    if parts is None:
+        return np.ones((1, 1)), np.zeros(1), 0.0, 0.0
+    gram, pull = parts
+    square = intercept * intercept
+    noises = float(gram.variances[0]) / (square * square), float(pull.variances[0]) / square
+    return symmetric(gram.values) / square, pull.values / intercept, *noises

@@ -1,0 +1,230 @@
+"""Each site's entry in an estimate, the weights by which it borrows, and a range for those that are
+missing."""
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import reduce
+
+import numpy as np
+from msgspec import UNSET, structs
+
+from ...combining.estimate.intervals import around, spanning, with_bias
+from ...combining.estimate.types import Interval, Range, Site, Transfer
+from ...combining.estimate.weights import MOST_IN_FULL, published
+from ...combining.totals.attrition import attrition, unassigned
+from ...combining.totals.coding import coding_check
+from ...combining.totals.diagnostics import diagnostics
+from ...combining.totals.network import Network, mixed, widened
+from ...combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
+from ...combining.transfer.posterior import LowRank
+from ...exact.maths import Z_95, floats, t_quantile, total
+from ...exact.message import sha256
+from ...messages.protocol import NonContributor
+
+UNOPENED = "It answered, but its batch of sites has too few patients in an arm for their total to be opened."
+_FEW_ROWS = 50.0  # a smaller site takes less of the correction to the rows, so that it keeps some
+QUANTILES = (0.973, 0.997)
+"""The near and far quantiles of `leaning`, for a 97% interval. A borrowed interval that is cut to it then
+still covers: journal/sharp-intervals.md."""
+
+
+def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -> tuple[Site, ...]:
+    """Every site in the study, by name."""
+    entries = [
+        Site(each.site, each.status, each.reason, expected_rows=each.rows) for each in non_contributors
+    ]
+    contributing = _reconciled_rows(network)
+    places = network.agreement.places
+    like_any = _like_any(network)
+    for site in network.summaries:
+        encoded = network.summaries[site].encode()
+        rows = contributing.get(site, network.rows_of(site))
+        entry = Site(site, "included", rows=rows, summary=sha256(encoded), summary_bytes=len(encoded))
+        if site not in contributing:
+            reason = network.agreement.refused.get(site, UNOPENED)
+            entry = structs.replace(
+                entry, status="not_estimable", reason=reason, rows=None, expected_rows=rows
+            )
+        elif site in places:
+            entry = _with_own_effect(network, places[site], entry)
+        else:
+            entry = structs.replace(entry, family=1, borrowed=like_any)
+        entries.append(entry)
+    return tuple(sorted(entries, key=lambda entry: entry.site))
+
+
+def _reconciled_rows(network: Network) -> dict[str, int]:
+    stated = {site: network.rows_of(site) for site in network.sites}
+    return reconciled(stated, float(total(np.rint(network.everyone.rows))))
+
+
+def reconciled(by_site: Mapping[str, float], in_all: float) -> dict[str, int]:
+    """Sites' noisy rows, moved so that they add up to the network's, which has less noise."""
+    stated = floats([*by_site.values()])
+    shares = np.minimum(stated, _FEW_ROWS)
+    gap = in_all - total(stated)
+    running = np.rint(np.add.accumulate(stated + gap * shares / total(shares)))
+    rows = np.maximum(np.diff(running, prepend=0.0), 1.0)
+    return dict(zip(by_site, map(int, rows), strict=True))
+
+
+def _with_own_effect(network: Network, place: int, entry: Site) -> Site:
+    agreement = network.agreement
+    borrowing = agreement.borrowing
+    reading = agreement.own[place].with_bias_of(network.everyone)
+    if network.lacking:
+        by_gaps = network.lacking.at_site(entry.site)
+        reading = widened(reading, lambda _: by_gaps)
+    own = reading.headline
+    assert borrowing is not None and own is not None
+    scale = own.scaling.scale
+    expected = float(agreement.expected[place])
+
+    allowance = max(own.allowance, network.face_value.allowance)  # the second is its lenders'
+    variance = borrowing.variance[place] + agreement.baselines.variances[place]
+    reach = with_bias(Z_95, math.sqrt(variance), allowance)
+    borrowed = around((borrowing.effect[place] + expected) * scale, reach * scale)
+    near, far = (
+        scale * float(with_bias(t_quantile(quantile, own.arms.degrees), own.standard_error, own.allowance))
+        for quantile in QUANTILES
+    )
+    valid = leaning(own.estimate * scale, near, far, (borrowing.expected[place] + expected) * scale)
+    borrowed = cut(borrowed, valid)
+    checks = [*diagnostics(reading), coding_check(network, [entry.site])]
+    if len(network.sites) > MOST_IN_FULL:
+        checks = [check for check in checks if check.verdict != "pass"]
+    is_discordant = agreement.standing[entry.site] == "discordant"
+    implied = (borrowing.implied[place] + expected) * scale
+    return structs.replace(
+        entry,
+        status="discordant" if is_discordant else "included",
+        reason=discordance(own.estimate * scale, implied) if is_discordant else None,
+        family=int(borrowing.family[place]) + 1,
+        own=own.difference(),
+        effect=network.possible(_plain(spanning(borrowed, valid))),
+        borrowed=network.possible(_plain(borrowed)),
+        attrition=attrition(reading),
+        diagnostics=tuple(checks),
+        hazard_ratio=hazard_ratio_in(reading, reading.totals.plan.headline)
+        if network.plan.is_survival
+        else UNSET,
+        rate_ratio=rate_ratio_in(reading, reading.totals.plan.headline)
+        if network.plan.is_survival
+        else UNSET,
+    )
+
+
+def _plain(found: Interval) -> Interval:
+    return Interval(float(found.estimate), float(found.low), float(found.high))
+
+
+def _like_any(network: Network, quantile: float = 0.975) -> Interval:
+    """For a site that shows nothing of its own: the network's effect, give or take the spread between sites.
+
+    Where too few sites show that spread, it is taken to be as large as the effect.
+    """
+    agreement = network.agreement
+    headline = network.consensus
+    reach = (headline.high - headline.low) / 2
+    agreeing = [at for at, site in enumerate(agreement.names) if agreement.standing[site] != "discordant"]
+    if agreement.borrowing is None or len(agreeing) < 2:
+        between = float(t_quantile(quantile, 3.0)) * max(abs(headline.estimate), reach) / 2
+    else:
+        effects = (agreement.borrowing.effect + agreement.expected)[agreeing]
+        deviations = effects - total(effects) / len(effects)
+        scatter = total(deviations * deviations + agreement.borrowing.variance[agreeing]) / (len(effects) - 1)
+        between = float(t_quantile(quantile, max(len(effects) - 1, 3))) * math.sqrt(
+            scatter * (1 + 1 / len(effects))
+        )
+        between *= network.request.encoding.outcome.scale
+    return network.possible(around(headline.estimate, math.sqrt(reach * reach + between * between)))
+
+
+def transfer(network: Network) -> Transfer:
+    """A site with no effect of its own takes the network's, so it borrows from all by their rows."""
+    agreement = network.agreement
+    sites = network.sites
+    rows = floats([network.rows_of(site) for site in sites])
+    rows *= [agreement.standing[site] != "discordant" for site in sites]
+    places = {site: at for at, site in enumerate(sites)}
+    with_own = [at for at, site in enumerate(agreement.names) if site in places]
+    chosen = [places[agreement.names[at]] for at in with_own]
+    left = np.ones((len(sites), 1))
+    left[chosen] = 0.0
+    right = (rows / total(rows))[:, None]
+    own = np.zeros(len(sites))
+    if agreement.borrowing is not None:
+        among_own = agreement.borrowing.low_rank()
+        further = np.zeros((2, len(sites), among_own.left.shape[1]))
+        further[:, chosen] = among_own.left[with_own], among_own.right[with_own]
+        left = np.hstack([left, further[0]])
+        right = np.hstack([right, further[1]])
+        own[chosen] = among_own.own[with_own]
+    return published(tuple(sites), LowRank(left, right, own))
+
+
+def equal_hospitals(network: Network, entries: Sequence[Site]) -> Interval | None:
+    """The plain mean of the sites' own effects, if all have one. Odd sites count as in the headline."""
+    effects = {entry.site: entry.own for entry in entries if entry.own}
+    if len(effects) < len(network.sites):
+        return None
+
+    def replacing(odd: Sequence[str]) -> Interval:
+        others = [effect for site, effect in effects.items() if site not in odd] or list(effects.values())
+        reaches = floats([(effect.high - effect.low) / 2 for effect in others])
+        mean = total([effect.estimate for effect in others]) / len(others)
+        found = around(mean, math.sqrt(total(reaches * reaches)) / len(others))
+        return (
+            mixed(found, network.implied(odd, np.ones(len(odd))), len(odd) / len(effects)) if odd else found
+        )
+
+    discordant = network.standing("discordant")
+    return reduce(spanning, map(replacing, (discordant, [], discordant + network.standing("apart"))))
+
+
+def whole_network(network: Network, headline: Interval, entries: Sequence[Site]) -> tuple[Range, str]:
+    """The range, and a sentence on what it assumes. No data can check that assumption."""
+    missing = sum(entry.expected_rows or 0 for entry in entries)
+    if missing == 0 and unassigned(network.everyone):
+        return Range(headline.low, headline.high), "It is for the patients whose treatment is recorded."
+    if missing == 0:
+        return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."
+    share = missing / (missing + float(total(network.everyone.rows)))
+    like = spanning(_like_any(network, 0.99), headline)
+    for entry in entries:
+        if entry.status == "included" and entry.borrowed:
+            like = spanning(like, around(entry.borrowed.estimate, 0.0))
+    found = mixed(headline, like, share)
+    return Range(found.low, found.high), (
+        f"It assumes that the mean effect among the {100 * share:.3g}% of patients at sites that did not "
+        f"contribute is between {like.low:.3g} and {like.high:.3g}, as it would be at a hospital like those "
+        f"that did. If it is outside, the network's effect may be too, by up to {share:.2g} times as much."
+    )
+
+
+def leaning(centre: float, near: float, far: float, expected: float) -> Interval:
+    """An interval that keeps its level whatever the truth, and is shortest when the others predict well.
+
+    It follows Yu and Hoff (2018). A candidate effect on one side of `expected` is tested with nine tenths of
+    the error rate in the tail that faces it. The prediction does not use this site's mean, so the level is
+    exact.
+    """
+    low = min(max(expected, centre - far), centre - near)
+    return Interval(centre, low, max(min(expected, centre + far), centre + near))
+
+
+def cut(borrowed: Interval, valid: Interval) -> Interval:
+    """`borrowed`, cut to `valid`. It keeps a quarter of each side, so that its estimate stays inside it."""
+    centre, least = borrowed.estimate, (borrowed.high - borrowed.estimate) / 4
+    low, high = (
+        max(borrowed.low, min(valid.low, centre - least)),
+        min(borrowed.high, max(valid.high, centre + least)),
+    )
+    return Interval(centre, low, high)
+
+
+def discordance(own: float, implied: float) -> str:
+    return (
+        f"Its own patients give an effect of {own:.3g}, where the other sites imply {implied:.3g} for such "
+        "patients. Its data may be biased or miscoded, or its effect may truly differ."
+    )

@@ -1,0 +1,37 @@
+"""The one rule for the bias that the learner leaves. journal/bias-rule.md has the trials.
+
+The interval allows the estimate to move on, in the same direction, by twice as far as the last refinements
+moved it. Those are the weak terms, shared or a site's own, and the balancing.
+"""
+
+from ...exact.maths import Floats, total
+
+_FURTHER = 2.0
+_UNLEARNED = 0.3  # the bias that rare codes leave, over what weighting removes
+_SCARCE = 710.0  # the information at which they leave that much
+_AMPLE = 9000.0  # from which they leave too little to widen an interval by a hundredth
+
+
+def unlearned_beyond_weighting(information: float) -> float:
+    """For an outcome with no model: the bias that unlearned codes may leave, over what weighting removed.
+
+    The less `information` the rows hold on treatment, the more codes are too rare to be learned.
+    journal/sparse-doubts.md has the trials.
+    """
+    if information >= _AMPLE:
+        return 0.0
+    scarcity = _SCARCE / max(information, 1.0)
+    return min(_UNLEARNED * scarcity * min(scarcity, 1.0), 1.0)
+
+
+def further_move(evidence: Floats, noise_variances: Floats) -> float:
+    """How far above the estimate an unbiased one may lie, or below it if this is negative.
+
+    It takes the means of `Fitted.evidence` over a population, and the variances of the noise on them. The
+    interval's end on that side allows for a bias of this size, and the other end for none.
+    """
+    move = float(total(evidence))
+    noise = 4 * float(total(noise_variances))  # a move within two deviations of the noise is no evidence
+    if move * move <= noise:
+        return 0.0
+    return _FURTHER * (move - noise / move)

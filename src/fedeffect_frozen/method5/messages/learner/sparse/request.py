@@ -1,0 +1,86 @@
+"""A round of the sparse stage, and the sums that answer it. journal/sparse-covariates.md has the design.
+
+count   the patients in each cell of a hash of the concepts, which fixes the flags
+tally   how common each column is, and how much it varies within sites
+step    the gradient of each model's loss, and its change over the last step
+"""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ....exact.maths import Floats, floats
+from ....exact.message import Message
+from ....exact.typed_message import from_message, to_message
+from ....messages.learner.regressions import Problem
+from ....messages.learner.sparse.columns import Histories, graded_noise
+from ....messages.learner.terms import DesignColumns
+from ....messages.score.sealed import part
+from ....messages.sums import COUNT_NOISE, Layout, Part
+from ....support.caching import cached_property
+
+Stage = Literal["count", "tally", "step"]
+
+
+COEFFICIENT_UNIT = 2.0**-12
+SHARE_UNIT = 2.0**-24
+CELL_NOISE = 10.0
+"""In patients. It hides a hundred concepts together as well as a noise of 1 hides one."""
+
+MOST_SCORE = 8.0
+"""A score or a breadth counts in its moments as no further than this from zero."""
+
+_KEY = "sparse"
+
+
+@dataclass(frozen=True, eq=False)
+class Request:
+    stage: Stage
+    number: int
+    problem: Problem
+    histories: Histories
+    fitted: NDArray[np.int32]
+    """The columns that are asked about, among the history's flags and the bands, in rising order."""
+    shares: NDArray[np.int32]
+    """Of the patients who have each, in SHARE_UNITs. In the tally they are only guesses."""
+    coefficients: NDArray[np.int16]
+    """(models, 2, fitted), in COEFFICIENT_UNITs: before the last step, and after it."""
+    strides: tuple[float, ...] = ()
+    """In each model, a patient's residual counts as changed by no more than this in that step."""
+    asks_leanings: bool = False
+    """Whether the step also asks how treatment follows each dense column and the breadth."""
+    contrary: tuple[str, ...] = ()
+    """The sites that choose treatment the other way round. They fit the chance of being a control."""
+
+    def message(self) -> Message:
+        return to_message(self, _KEY)
+
+    @classmethod
+    def of(cls, message: Message) -> "Request | None":
+        return from_message(message, _KEY, cls) if _KEY in message.meta else None
+
+    @cached_property
+    def noise(self) -> Floats:
+        """On each column's sum of values from -1 to 1. A residual is usually half as large as a count."""
+        return graded_noise(floats(self.shares) * SHARE_UNIT, 1.0 if self.stage == "tally" else 2.0)
+
+    @cached_property
+    def layout(self) -> Layout:
+        if self.stage == "count":
+            return Layout((Part("cells", (1 << self.histories.bits,), 1.0, CELL_NOISE),))
+        moments = [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4]
+        if self.stage == "tally":
+            return Layout(
+                (part("patients", self.noise), part("spread", self.noise), part("moments", [moments]))
+            )
+        models = len(self.strides)
+        gradient = part("gradient", [self.noise] * models)
+        change = part("change", np.outer(self.strides, self.noise))
+        information = part("information", [[COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
+        parts = [gradient, change, information, part("moments", [moments] * models)]
+        if self.asks_leanings:
+            lines = DesignColumns(self.problem.covariates).treatment + 1
+            parts.append(part("leanings", np.full(lines, COUNT_NOISE * np.sqrt(lines))))
+        return Layout(tuple(parts))

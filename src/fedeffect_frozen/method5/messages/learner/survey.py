@@ -1,0 +1,136 @@
+"""What a round of the search looks at: histograms of the residuals, and their Fourier transform.
+
+A *parent* is a product of atoms that a new atom might join. Each histogram is of the residuals times a
+parent, along one column. Both ends work the survey out from the shared models.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+import numpy as np
+
+from ...exact.features import Shape
+from ...exact.maths import log
+from ...exact.random import Stream
+from ...messages.learner.linear import Index
+from ...messages.learner.models import SharedModels
+from ...messages.learner.problem import CODE_LIMIT, CODE_UNIT
+from ...messages.learner.terms import MOST_ATOMS, Atom, Term, opposite
+from ...support.caching import cached_property
+
+FREQUENCIES = 1024
+_MOST_CELLS, _MOST_PARENTS = 6000, 60
+_NEAR = np.array([-90, -50, -28, -14, -5, 0, 5, 14, 28, 50, 90])
+"""Further edges around a cut, in codes, so that it can move."""
+
+
+@dataclass(frozen=True)
+class Histograms:
+    """Those along one column with the same edges. A cell holds the codes above one edge, up to the next."""
+
+    column: int
+    edges: Index
+    had: tuple[Atom, ...] = ()
+    """The atoms of this column that the parent already has in the models."""
+    parents: list[int] = field(default_factory=list)
+
+    @property
+    def cells(self) -> int:
+        return len(self.edges) + 1
+
+
+@dataclass(frozen=True)
+class Survey:
+    models: SharedModels
+    number: int  # of the round
+    parents: list[Term]
+    histograms: list[Histograms]
+
+    @cached_property
+    def cells(self) -> tuple[list[tuple[slice, slice]], Index]:
+        """Which parents need which steps; and each cell's parent and two steps, as (3, cells).
+
+        A cell is the difference of its steps, of which -1 is none.
+        """
+        ends: dict[int | None, int] = {None: 1}  # of the steps that all parents need, and then of each one's
+        cells = []
+        stop = 1
+        for each in self.histograms:
+            bounds = np.arange(stop - 1, stop + each.cells)
+            bounds[[0, -1]] = 0, -1
+            stop += len(each.edges)
+            ends[each.parents[0] if each.had else None] = stop
+            own = np.empty((3, len(each.parents), each.cells), np.intp)
+            own[0] = np.array(each.parents)[:, None]
+            own[1] = bounds[:-1]
+            own[2] = bounds[1:]
+            cells.append(own.reshape(3, -1))
+        blocks = [
+            (slice(None) if parent is None else slice(parent, parent + 1), slice(*span))
+            for parent, span in zip(ends, pairwise([0, *ends.values()]), strict=True)
+        ]
+        return blocks, np.hstack(cells)
+
+
+def survey_of(models: SharedModels, number: int) -> Survey:
+    stream = Stream(models.problem.seed, "survey", number)
+    priorities, families = _parents(models, stream)
+    ranked = sorted(priorities, key=lambda parent: -priorities[parent])[:_MOST_PARENTS]
+    usual = {
+        index: Histograms(index, _edges(models, index, 7, (), stream)) for index in models.leading.tolist()
+    }
+    special: list[Histograms] = []
+    parents: list[Term] = []
+    cells = 0
+    for parent in ranked:
+        if cells > _MOST_CELLS:
+            break
+        taken = {atom.source[0][0] for atom in parent}
+        for index, histograms in usual.items():
+            had = tuple(families[parent, index])
+            if index in taken and not had:  # but a band's edges may move
+                continue
+            if had:
+                histograms = Histograms(index, _edges(models, index, 7 if parent else 40, had, stream), had)
+                special.append(histograms)
+            histograms.parents.append(len(parents))
+            cells += histograms.cells
+        parents.append(parent)
+    wanted = [each for each in [*usual.values(), *special] if each.parents]
+    return Survey(models, number, parents, wanted)
+
+
+def _parents(
+    models: SharedModels, stream: Stream
+) -> tuple[dict[Term, float], dict[tuple[Term, int], list[Atom]]]:
+    """Each parent's priority, and the atoms that each already has in each column.
+
+    The parents are the terms, their opposites, and the terms less one atom. Chance varies their order.
+    """
+    priorities: dict[Term, float] = {(): np.inf, (models.columns.arm,): np.inf}
+    families: dict[tuple[Term, int], list[Atom]] = defaultdict(list)
+    chances = models.strengths * -log(stream.uniform(len(models.terms)))
+    for term, chance in zip(models.terms, chances.tolist(), strict=True):
+        if any(len(atom.source) > 1 or atom.shape > Shape.RAMP for atom in term):
+            continue
+        wanted = [term] if len(term) < MOST_ATOMS else []
+        if len(term) == 1 and term in models.learned:
+            wanted.append((opposite(term[0]),))
+        for atom in term:
+            rest = tuple(other for other in term if other != atom)
+            families[rest, atom.source[0][0]].append(atom)
+            wanted.append(rest)
+        for parent in wanted:
+            priorities[parent] = max(chance, priorities.get(parent, 0.0))
+    return priorities, families
+
+
+def _edges(models: SharedModels, index: int, count: int, had: tuple[Atom, ...], stream: Stream) -> Index:
+    """A grid at a random offset, and finer edges around the cuts so far."""
+    if index >= models.columns.numbers:
+        return np.zeros(1, np.intp)
+    reach = (2.5 if had else 1.8) * CODE_UNIT
+    grid = np.rint(reach * (2 * (np.arange(count) + stream.uniform()) / count - 1))
+    near = [atom.start - (atom.width == -1) + _NEAR for atom in had if atom.shape == Shape.RAMP]
+    return np.unique(np.concatenate([grid, *near]).clip(-CODE_LIMIT, CODE_LIMIT - 1).astype(np.intp))

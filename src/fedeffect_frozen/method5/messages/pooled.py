@@ -1,0 +1,143 @@
+"""The requests and summaries of a study that is estimated from the network's totals, after its Profile round.
+
+Each summary has additive sums, which a site seals, and an open part. In the learner's rounds only a few large
+sites have an open part. In Score it holds the site's size and, if it is large enough, its own effect.
+"""
+
+from dataclasses import dataclass, replace
+from functools import lru_cache
+
+import numpy as np
+
+from ..exact.message import Message
+from ..messages import layout
+from ..messages.cohort.encoding import Encoding
+from ..messages.learner.published import HistoryFlags
+from ..messages.learner.request import Request
+from ..messages.learner.sparse import request as sparse
+from ..messages.learner.sparse.model import SparseModel
+from ..messages.proximal.moments import MomentPlan
+from ..messages.request import Header, core_of, header_of
+from ..messages.score.census import census_layout
+from ..messages.score.effect_features import EffectFeatures
+from ..messages.score.effect_traits import traits_of
+from ..messages.score.history_balance import balance_part
+from ..messages.score.plan import ScorePlan
+from ..messages.score.sealed import narrowed, score_layout
+from ..messages.score.traits import traits_layout
+from ..messages.sealed import MOST_NOISE
+from ..messages.sums import LARGEST, Layout, Total
+from ..study.model import Question
+from ..study.other_outcomes import other_outcomes
+from ..study.outcomes import continuous_outcomes
+from ..support.caching import cached_property
+
+
+@dataclass(frozen=True, eq=False)
+class PooledScore:
+    """A Score request."""
+
+    message: Message
+    header: Header
+    encoding: Encoding
+    plan: ScorePlan
+    sparse: SparseModel | None
+    features: EffectFeatures | None
+
+    @staticmethod
+    @lru_cache(maxsize=4)
+    def read(message: Message) -> "PooledScore":
+        header = header_of(message)
+        if header.encoding is None or header.totals is None:
+            raise ValueError("This is not the request of a Score round.")
+        sparse = SparseModel.of(message)
+        features = effect_features(header, header.totals)
+        return PooledScore(message, header, header.encoding, header.totals, sparse, features)
+
+    @property
+    def question(self) -> Question:
+        return self.header.question
+
+    @cached_property
+    def history(self) -> HistoryFlags | None:
+        return HistoryFlags.of(self.sparse) if self.sparse else None
+
+    @cached_property
+    def layout(self) -> Layout:
+        effects = score_layout(self.plan)
+        if self.sparse is None:
+            return effects
+        return replace(effects, parts=(*effects.parts, narrowed(balance_part(self.sparse), self.plan)))
+
+    def own_plan(self, summary: Message) -> ScorePlan | None:
+        """That of a site's own sums, unless it has too few patients in an arm to send any."""
+        control, treated = summary.arrays["arms"].tolist()
+        return self.plan.for_site((control, treated)) if control and treated else None
+
+    def own_total(self, site: str, summary: Message, plan: ScorePlan) -> Total:
+        min_cell, noise_scale = summary.arrays["own_protection"].tolist()
+        return score_layout(plan).read(summary.arrays["own"], (site,), min_cell, noise_scale)
+
+
+def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:
+    """None if the study has no trait by which the effect may vary."""
+    assert header.encoding is not None
+    traits = traits_of(header.question, header.encoding, plan)
+    rows = sum(plan.populations[0].rows)
+    return EffectFeatures(traits, rows, header.question.seed, plan.has_many_sites) if traits else None
+
+
+@lru_cache(maxsize=4)
+def learner_request(request: Message) -> Request | sparse.Request:
+    """A request shares it with its core, so that a site works out the layout and the survey once."""
+    if header_of(request).groups:  # which a core lacks
+        return learner_request(core_of(request))
+    return sparse.Request.of(request) or Request.of(request)
+
+
+def sums_layout(request: Message) -> Layout:
+    header = header_of(request)
+    if header.step == "learn":
+        return learner_request(request).layout
+    if header.step == "census":
+        assert header.encoding is not None
+        question = header.question
+        outcomes = 1 + len(other_outcomes(question))
+        continuous = len(continuous_outcomes(question))
+        counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous)
+        return Layout(counts.parts + MomentPlan.of(request).parts()) if question.proxies else counts
+    return PooledScore.read(request).layout
+
+
+def open_shapes(request: Message, site: str) -> layout.Shapes:
+    header = header_of(request)
+    if header.step == "learn":
+        asked = learner_request(request)
+        if isinstance(asked, sparse.Request) or site not in asked.speakers:
+            return {}
+        return {**asked.open_shapes, "spoke": ("uint8", (1,))}
+    if header.step == "census":
+        return {}
+    question = header.question
+    return {
+        "rows": ("int64", (1,)),
+        "arms": ("int64", (2,)),
+        "own": ("int64", (score_layout(PooledScore.read(request).plan.for_site((1.0, 1.0))).size,)),
+        "traits": ("int64", (traits_layout(1).size,)),
+        "own_protection": ("float64", (2,)),
+        "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it
+        "odd": ("uint8", (len(question.covariates),)),  # in other units or codes than the network's
+        "lacks": ("uint8", (len(question.subgroups) + len(other_outcomes(question)),)),
+    }
+
+
+def check_open(request: Message, summary: Message) -> None:
+    if header_of(request).step != "score":
+        return
+    layout.check_range(summary, "rows", 1, layout.MOST_ROWS)
+    layout.check_range(summary, "arms", 0, layout.MOST_ROWS)
+    layout.check_range(summary, "own_protection", (1, 0), (layout.MOST_ROWS, MOST_NOISE))
+    for name in ("own", "traits"):
+        layout.require((np.abs(summary.arrays[name] / LARGEST) < 2).all(), "its own sums are out of range")
+    for name in ("odd", "lacks"):
+        layout.check_range(summary, name, 0, 1)

@@ -1,0 +1,39 @@
+"""The Score round's sums for the balance of the history's flags, before weighting and after.
+
+Each is one contrast of the arms, and not a sum for each, which halves the size. The last entry is for a flag
+that everyone has, which tells how far the arms' totals are from equal.
+"""
+
+import numpy as np
+
+from ...exact.maths import Floats, floats
+from ...messages.learner.sparse.columns import graded_noise
+from ...messages.learner.sparse.model import SparseModel
+from ...messages.learner.sparse.request import SHARE_UNIT
+from ...messages.score.plan import ScorePlan
+from ...messages.score.sealed import part
+from ...messages.sums import Part
+
+NAME = "history balance"
+_USUAL_DISTANCE = 0.5
+"""It leaves room for a patient with five times the usual weight, whom balance depends on."""
+
+
+def flag_noise(model: SparseModel) -> Floats:
+    """In usual patients."""
+    return graded_noise(np.append(model.shares * SHARE_UNIT, 1.0), _USUAL_DISTANCE)
+
+
+def arm_scales(plan: ScorePlan) -> Floats:
+    """(2, arms): what a row adds before weighting, and for each unit of its weight.
+
+    Either way a usual row adds about 1, and the arms add as much as each other.
+    """
+    rows = np.maximum(floats(plan.populations[0].rows), 1.0)
+    before = floats([-1.0, 1.0]) * np.sqrt(rows[::-1] / rows)
+    return np.array([before, before / plan.headline.usual_weight])
+
+
+def balance_part(model: SparseModel) -> Part:
+    noise = flag_noise(model)
+    return part(NAME, np.array([noise, noise]))

@@ -1,0 +1,110 @@
+"""The arrays by which a summary carries a vector of sums, sealed or under its site's own protection.
+
+Both forms have one shape, which the layout fixes. Neither depends on who the coordinators are.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from ..exact.maths import Floats, floats
+from ..exact.message import Message
+from ..messages.layout import MOST_ROWS, Shapes, check_range, require
+from ..messages.sums import COUNT_NOISE, LARGEST, LARGEST_NARROW, Layout, Vector
+
+SEED_BYTES = 16
+
+FLOOR_MARGIN = 10
+"""A noisy count must pass `min_cell` by this, so that a group under `min_cell` opens once in 8,000 times."""
+MOST_NOISE = 2**16
+"""As a multiple of a layout's. It is far above what a policy and a study can ask for together."""
+
+_ROOM_FOR_REPEATS = 64  # a batch's deviation may grow by this much, which is a dozen repeats
+
+_VECTOR = "sealed"
+_NARROW = "sealed_narrow"
+_PROTECTION = "sealed_protection"
+_NONCE = "sealed_nonce"
+_COMMITMENT = "sealed_commitment"
+
+Words = tuple[NDArray[np.int64], NDArray[np.int32]]
+"""A vector as it is sent: its wide entries, and its narrow ones."""
+
+
+class Protection(Struct, frozen=True, array_like=True):
+    """What a site asks of any total that holds its sums."""
+
+    min_cell: int
+    noise_scale: float
+    """A multiple of the layout's noise."""
+
+    @property
+    def floor(self) -> float:
+        return self.min_cell + FLOOR_MARGIN * self.noise_scale
+
+    def floors(self, layout: Layout) -> Floats:
+        """For each of a sealed total's counts. One with more noise needs a wider margin."""
+        return self.min_cell + FLOOR_MARGIN * self.noise_scale * (floats(layout.count_noise) / COUNT_NOISE)
+
+
+def shapes(layout: Layout) -> Shapes:
+    wide, narrow = layout.words
+    return {
+        _VECTOR: ("int64", (wide,)),
+        _NARROW: ("int32", (narrow,)),
+        _PROTECTION: ("float64", (2,)),
+        _NONCE: ("uint8", (SEED_BYTES,)),
+        _COMMITMENT: ("uint8", (SEED_BYTES,)),
+    }
+
+
+def is_sealed(summary: Message) -> bool:
+    return _NONCE in summary.arrays and bool(summary.arrays[_NONCE].any())
+
+
+def words_in(summary: Message) -> Words:
+    return summary.arrays[_VECTOR], summary.arrays[_NARROW]
+
+
+def added(sizes: tuple[int, int], vectors: Iterable[Words]) -> Words:
+    """Each entry wraps at its own width."""
+    wide = np.zeros(sizes[0], np.int64)
+    narrow = np.zeros(sizes[1], np.int32)
+    for its_wide, its_narrow in vectors:
+        wide += its_wide
+        narrow += its_narrow
+    return wide, narrow
+
+
+def joined(layout: Layout, words: Words) -> Vector:
+    wide, narrow = words
+    vector = np.empty(layout.size, np.int64)
+    vector[~layout.is_narrow] = wide
+    vector[layout.is_narrow] = narrow
+    return vector
+
+
+def vector_of(layout: Layout, summary: Message) -> Vector:
+    return joined(layout, words_in(summary))
+
+
+def protection_in(summary: Message) -> Protection:
+    min_cell, noise_scale = summary.arrays[_PROTECTION].tolist()
+    return Protection(int(min_cell), float(noise_scale))
+
+
+def check(layout: Layout, summary: Message) -> None:
+    """A masked vector may hold anything. Its range is checked in the total."""
+    check_range(summary, _PROTECTION, (1, 0), (MOST_ROWS, MOST_NOISE))
+    most = layout.room_for_noise / _ROOM_FOR_REPEATS
+    require(protection_in(summary).noise_scale < most, "it asks for more noise than its sums can hold")
+    if not is_sealed(summary):
+        require(is_possible(layout, vector_of(layout, summary), sites=1), "its sums are out of range")
+
+
+def is_possible(layout: Layout, total: Vector, sites: int) -> bool:
+    """Whether so many sites' vectors, with noise, could add up to this."""
+    largest = np.where(layout.is_narrow, LARGEST_NARROW, (sites + 1.0) * LARGEST)
+    return bool((np.abs(total / largest) < 1).all())

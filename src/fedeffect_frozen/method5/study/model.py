@@ -1,0 +1,118 @@
+"""A study as its analyst wrote it. `parse_study` is the way to get a checked one."""
+
+from typing import Literal
+
+from msgspec import UNSET, Struct, UnsetType, field
+
+from ..study.omop.sections import ConceptIds, ConceptSet, Entry, Lookback, NewUsers
+
+IDENTIFIER = "patient_id"
+
+OutcomeType = Literal["binary", "continuous", "survival"]
+Estimand = Literal["ate", "att", "overlap"]
+
+
+class StudyError(ValueError):
+    """A study that cannot be run as written. The message names the cause."""
+
+
+class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Proxies(_Section, frozen=True, kw_only=True):
+    """Stand-ins for an unmeasured confounder, on the treatment's side and on the outcome's."""
+
+    treatment: tuple[str, ...]
+    outcome: tuple[str, ...]
+
+
+class OnTreatment(_Section, frozen=True, kw_only=True):
+    """Ends follow-up when treatment does. Its columns hold times, with a blank for one that never came."""
+
+    stop: str | None = None
+    lag: float = 0.0
+    """The time at risk after the stop."""
+    switch: str | None = None
+
+    @property
+    def columns(self) -> tuple[str, ...]:
+        return tuple(column for column in (self.stop, self.switch) if column)
+
+
+class FollowUp(_Section, frozen=True, kw_only=True):
+    """Time to the outcome. The horizon and the landmark are in the time column's units."""
+
+    time: str
+    horizon: float
+    competing: str | None = None
+    treatment_time: str | None = None
+    landmark: float | None = None
+    times: dict[str, str] | UnsetType = UNSET
+    """The time column of each secondary outcome or negative control that has its own."""
+    on_treatment: OnTreatment | UnsetType = UNSET
+
+    @property
+    def endings(self) -> tuple[str, ...]:
+        """The columns of the times at which follow-up can end."""
+        stops = self.on_treatment.columns if self.on_treatment else ()
+        return (self.time, *(self.times or {}).values(), *stops)
+
+
+class SiteChoice(_Section, frozen=True, kw_only=True):
+    """The sites that a study is for: `only` these, or all but those in `exclude`."""
+
+    only: tuple[str, ...] = ()
+    exclude: tuple[str, ...] = ()
+
+
+class Question(_Section, frozen=True, kw_only=True):
+    """All that decides an estimate's value, given the sites. Only this part enters requests.
+
+    An UNSET key is not written, so a study that does not use it has the same bytes in every release.
+    """
+
+    treatment: str
+    outcome: str
+    outcome_type: OutcomeType
+    covariates: tuple[str, ...]
+    cohort: str | None = None
+    modifiers: tuple[str, ...] = ()
+    negative_controls: tuple[str, ...] = ()
+    features: int | None = None
+    seed: int = 0
+    subgroups: dict[str, str] = field(default_factory=dict)
+    proxies: Proxies | None = None
+    follow_up: FollowUp | None = None
+    fit_cohort: str | UnsetType = UNSET
+    fit_horizon: float | UnsetType = UNSET
+    """Up to release 0.4.0, these two named a wider study whose models were used. Parsing drops them."""
+    noise: int | UnsetType = UNSET
+    derived: dict[str, str] | UnsetType = UNSET
+    sites: SiteChoice | UnsetType = UNSET
+    outcome_bounds: tuple[float, float] | UnsetType = UNSET
+    """A continuous outcome beyond these counts as the nearer one."""
+    cluster: str | UnsetType = UNSET
+    """A column. The rows of a site that share its value are not independent."""
+    estimand: Estimand | UnsetType = UNSET
+    trim: tuple[float, float] | UnsetType = UNSET
+    """Patients whose propensity is outside these count in no figure."""
+    secondary_outcomes: tuple[str, ...] | UnsetType = UNSET
+    concepts: dict[str, ConceptIds | ConceptSet] | UnsetType = UNSET
+    lookbacks: dict[str, Lookback] | UnsetType = UNSET
+    new_users: NewUsers | UnsetType = UNSET
+    entry: Entry | UnsetType = UNSET
+
+    @property
+    def is_omop(self) -> bool:
+        """Whether each site compiles the study's table from its OMOP tables."""
+        return bool(self.new_users or self.entry)
+
+    @property
+    def whom(self) -> Estimand:
+        return self.estimand or "ate"
+
+    @property
+    def described(self) -> tuple[str, ...]:
+        """The columns that sites describe and encode: the covariates, then each side's proxies."""
+        return self.covariates + (self.proxies.treatment + self.proxies.outcome if self.proxies else ())

@@ -1,0 +1,195 @@
+"""What some batches of sites together say of each measure."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import cache
+from typing import TypeVar
+
+import numpy as np
+
+from ...combining.totals.batches import Noisy, added
+from ...combining.totals.borrowed_course import with_borrowed_course
+from ...combining.totals.hazards import Course, shared_competing, with_counted_competing
+from ...combining.totals.left_out import LeftOut
+from ...combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms, with_effects
+from ...exact.maths import Floats, floats, total
+from ...messages.score import sealed
+from ...messages.score.plan import Measure, ScorePlan
+from ...messages.score.sealed import COMPETING, DENOMINATORS, EVENTS, NUMERATORS
+from ...messages.sums import Total
+from ...support.caching import cached_property
+
+T = TypeVar("T")
+
+_MOST_SPENT = 0.9  # of the rows' degrees of freedom
+
+
+@dataclass(frozen=True)
+class Pooled:
+    """Its figures are in standardised units, and None where too few patients let their sums open."""
+
+    plan: ScorePlan
+    batches: Sequence[Total]
+    repeats: float = 1.0
+    """What variances are multiplied by, since several sites hold the same patients."""
+
+    @cached_property
+    def part(self) -> Callable[[str], Noisy | None]:
+        return cache(self._part)
+
+    def _part(self, name: str) -> Noisy | None:
+        found = added(self.batches, name)
+        return None if found is None else found[0]
+
+    @cached_property
+    def rows(self) -> Floats:
+        """In each arm."""
+        counted = self.part("rows 0.0")
+        return np.maximum(floats(self.plan.populations[0].rows) if counted is None else counted.values, 1.0)
+
+    @cached_property
+    def means(self) -> Callable[[Measure], TwoArms | None]:
+        """Each arm's adjusted mean, or its risk by the horizon."""
+        return once_for_measure(self._means)
+
+    @cached_property
+    def course(self) -> Callable[[Measure], Course | None]:
+        return once_for_measure(self._course)
+
+    @cached_property
+    def left_out(self) -> Callable[[Measure], LeftOut | None]:
+        return once_for_measure(self._left_out)
+
+    @cached_property
+    def _weighted_means(self) -> Callable[[Measure], TwoArms | None]:
+        return once_for_measure(self._means_as_weighted)
+
+    def _left_out(self, measure: Measure) -> LeftOut | None:
+        part = self.part(f"left out {measure.name}")
+        if part is None or (arms := self._weighted_means(measure)) is None:
+            return None
+        if course := self.course(measure):
+            kept = course.exposed[:, 0] / course.mean_of(floats(self.plan.uncensored), 0)
+            return LeftOut(measure, part, kept, total(course.events) / kept)
+        return LeftOut(measure, part, arms.denominators, arms.values)
+
+    def _means(self, measure: Measure) -> TwoArms | None:
+        arms, left_out = self._weighted_means(measure), self.left_out(measure)
+        return left_out.restored(arms) if arms and left_out and not measure.has_model else arms
+
+    def _means_as_weighted(self, measure: Measure) -> TwoArms | None:
+        if not measure.has_means:
+            course = self.course(measure)
+            return None if course is None else course.risks(len(course.edges) - 1)
+        arms = self._scored(measure)
+        if arms is None or measure.what.kind != "survival":
+            return arms
+        parts = added(self.batches, f"unseen 0.{measure.outcome}", f"lateness 0.{measure.outcome}")
+        everyone = self._scored(self.plan.headline) if measure.population else arms
+        return with_borrowed_course(arms, everyone, *parts) if parts and everyone else arms
+
+    def _scored(self, measure: Measure) -> TwoArms | None:
+        part = self.part(f"means {measure.name}")
+        if part is None or measure.whom.is_barred:
+            return None
+        known = self._expectations(measure)
+        if measure.outcome == 0:
+            known = replace(known, inflation=self.repeats * self._inflation())
+            known = replace(known, shares_denominator=self.plan.has_frequent_patients)
+        arms = two_arms(part, known)
+        if arms and (effects := self.part(f"effects {measure.name}")):
+            arms = with_effects(arms, effects, measure.usual_effect, known)
+        return arms
+
+    def given_subgroups(self, model_set: int) -> "Pooled":
+        """With the whole cohort's sums under this set of models in place of the headline's."""
+
+        def renamed(parts: Mapping[str, Floats]) -> dict[str, Floats]:
+            return {name: parts.get(sealed.given_subgroups(name, model_set), parts[name]) for name in parts}
+
+        batches = [
+            replace(each, sums=renamed(each.sums), variances=renamed(each.variances)) for each in self.batches
+        ]
+        return replace(self, batches=batches)
+
+    def _course(self, measure: Measure) -> Course | None:
+        parts = added(self.batches, f"rates {measure.name}", f"intervals {measure.name}")
+        if parts is None:
+            return None
+        rates = two_arms(
+            parts[0], replace(self._expectations(measure), centre=measure.usual_rate, is_rate=True)
+        )
+        if rates is None:
+            return None
+        rates = _with_counted_events(rates, measure.usual_rate, *parts)
+        intervals = self.of_endings(parts[1])
+        if self.plan.has_competing and measure.is_headline and (competing := self.part("competing 0.0")):
+            intervals = with_counted_competing(intervals, competing, np.diff(measure.edges))
+        course = Course.of(floats(measure.edges), rates, intervals, measure.scale)
+        course = replace(course, shared_competing=self._shared_competing)
+        late = self.part(f"late {measure.name}")
+        return course.with_late_weights(parts[0], late, floats(self.plan.uncensored)) if late else course
+
+    @cached_property
+    def _shared_competing(self) -> Floats | float:
+        headline = self.plan.headline
+        known = replace(self._expectations(headline), centre=headline.usual_rate, is_rate=True)
+        parts = added(self.batches, "rates 0.0", "leaving 0.0")
+        events, either = (two_arms(each, known) for each in parts) if parts else (None, None)
+        return shared_competing(events, either) if events and either else 0.0
+
+    def of_endings(self, part: Noisy) -> Noisy:
+        """An interval or timing part. With no competing event in the study, that row holds only noise."""
+        if self.plan.has_competing:
+            return part
+        kept = (np.arange(len(part.values)) != COMPETING)[:, None, None]
+        return replace(part, values=part.values * kept, variances=part.variances * kept)
+
+    def _expectations(self, measure: Measure) -> Expectations:
+        return Expectations(
+            centre=measure.what.mean,
+            usual_weight=measure.usual_weight,
+            spread=None if measure.is_risk else measure.what.spread,
+            clusters=self._clusters(measure),
+            inflation=self.repeats,
+            most_weight=2.0 if measure.has_swings and not self.plan.rows_in_cluster else np.inf,
+        )
+
+    def _clusters(self, measure: Measure) -> Clusters | None:
+        """An arm's effective number of clusters is fewer where their weights are unequal."""
+        part = self.part(f"means {measure.population}.0") if self.plan.rows_in_cluster else None
+        if part is None:
+            return None
+        weights = part.values[sealed.DENOMINATORS]
+        least = np.sqrt(part.variances[sealed.SQUARED_WEIGHTS]) + measure.usual_weight
+        effective = weights * weights / np.maximum(part.values[sealed.SQUARED_WEIGHTS], least)
+        return Clusters(np.maximum(effective, 1.0), len(part.sites))
+
+    def _inflation(self) -> float:
+        freedom = self.part("freedom")
+        assert freedom is not None  # it opens before any other
+        spent = freedom.values[0] / (self.rows[0] + self.rows[1]) / self.plan.outcomes[0].recorded
+        return 1 / (1 - min(max(float(spent), 0.0), _MOST_SPENT))
+
+
+def once_for_measure(work: Callable[[Measure], T]) -> Callable[[Measure], T]:
+    """For the measures of one plan."""
+    found: dict[str, T] = {}
+
+    def recalled(measure: Measure) -> T:
+        if measure.name not in found:
+            found[measure.name] = work(measure)
+        return found[measure.name]
+
+    return recalled
+
+
+def _with_counted_events(rates: TwoArms, centre: float, ratio: Noisy, intervals: Noisy) -> TwoArms:
+    """A ratio part gives the events as its numerator plus `centre` times its denominator. Where the rate is
+    high, the intervals' sum has less noise, so the two are averaged by their precision."""
+    noise = ratio.variances[NUMERATORS] + centre * centre * ratio.variances[DENOMINATORS]
+    share = noise / np.maximum(noise + total(intervals.variances[EVENTS]), 1e-300)
+    counted = total(intervals.values[EVENTS]) / rates.denominators
+    combined = noise * (1 - share) / np.square(rates.denominators)
+    values = rates.values + share * (counted - rates.values)
+    return replace(rates, values=values, noise=np.maximum(combined, rates.noise * (1 - share)))

@@ -1,0 +1,537 @@
+"""The public figures that fix the noise on a Score round's totals, and the most that a patient can add.
+
+They come from earlier noisy totals and from declared bounds, never from a site's own rows. They need only be
+roughly right. A site refuses figures that no cohort could have, since they would lower its noise.
+journal/summary-format.md has the reasons for the constants.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import IntEnum
+from functools import lru_cache
+from typing import Annotated
+
+import numpy as np
+from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec.structs import replace
+
+from ...exact.maths import Floats, exp, floats, total
+from ...messages.sums import COUNT_NOISE
+from ...study.model import Estimand, OutcomeType
+from ...support.caching import cached_property
+
+LEAST_NOISE = 2.0
+"""In usual patients' contributions. Each figure then tells a quarter of a mu squared about one of them."""
+SAMPLING_SHARE = 0.2
+"""The noise is at least this share of the sum's sampling error, which widens an interval by 2%."""
+FURTHEST = 2.5
+"""No patient moves a sum by more than so many times its noise. Since the noise grows with the sampling error,
+lowering the weights that would do so biases an arm by at most half of a standard error."""
+_USUAL_REACH = 5.0  # of a normal outcome's default bounds
+
+_UNLIMITED = 1024.0  # times the least limit, in a rehearsal
+
+LEAST_UNEXPLAINED = 0.05
+MOST_LOSS = 8.0
+MOST_WEIGHT = 20.0
+"""For not being censored."""
+
+CURVE_POINTS = 10
+CURVE_EDGES = tuple(point / CURVE_POINTS for point in range(1, CURVE_POINTS + 1))
+FINE_EDGES = tuple(
+    sorted((0.0, 0.001, 0.002, 0.004, 0.007, 0.012, 0.02, 0.03, 0.05, 0.07, 0.15, *CURVE_EDGES))
+)
+"""The shares of the horizon at which a site cuts follow-up. It sends sums for fewer intervals."""
+Cuts = tuple[float, ...]
+"""The fine edges that lie between one measure's intervals."""
+Scales = tuple[tuple[float, ...], ...]
+USUAL_CUTS: Cuts = (0.05, 0.2, 0.4, 0.7)
+COURSE_EDGES = (0.0, 0.02, 0.05, *CURVE_EDGES)
+"""Those that the main outcome always has."""
+LATE = 0.85  # the middle of the last usual interval
+
+
+class Swing(IntEnum):
+    """The kinds of sum that have limits of their own, where some patients have many rows. Each arm has its
+    weights, its centred outcomes or scores, its centred events, and its events of either kind. The others
+    are of both arms: rows, their centred effects, and the same in the regression on the traits."""
+
+    WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(7)
+
+
+_AtLeastOne = Annotated[float, Meta(ge=1)]
+
+
+class Repeats(Struct, frozen=True):
+    """How patients differ in their number of rows."""
+
+    unevenness: Annotated[float, Meta(ge=1)] = 1.0
+    """If a few patients have many of the rows: the variance of that number, over its squared mean."""
+    most_rows: Annotated[float, Meta(ge=1)] = 1.0
+    """Next to no patient has more."""
+    has_more: bool | UnsetType = UNSET
+    """Whether many rows are of a handful who do."""
+    effects: tuple[float, ...] | UnsetType = UNSET
+    """For each measure, the effect on which a row's own is centred."""
+    swings: tuple[tuple[Annotated[float, Meta(ge=1)], ...], ...] | UnsetType = UNSET
+    """For each measure, `Measure.swings` as multiples of the least. A rehearsal finds them."""
+    with_effects: tuple[int, ...] | UnsetType = UNSET
+    """The places of the measures for which `Measure.has_effects`."""
+
+
+class PopulationPlan(Struct, frozen=True):
+    """Whom a figure is for: the whole cohort or one subgroup, weighted towards an estimand."""
+
+    rows: tuple[float, float]  # control, treated
+    estimand: Estimand
+    subgroup: int | None = None
+    has_indicator: bool | UnsetType = UNSET
+    """Whether it is a subgroup that the covariates do not decide, so that further models score it."""
+    family: Annotated[int, Meta(ge=1)] | UnsetType = UNSET
+    """The number of that set of models, unless it is 0."""
+    is_barred: bool | UnsetType = UNSET
+    """Whether those models leave it out since it decides the treatment. It then has no effect."""
+    design_effects: tuple[_AtLeastOne, _AtLeastOne] | UnsetType = UNSET
+    """Kish's, of each arm's weights, if they are too uneven for the limits of even ones."""
+
+
+class OutcomePlan(Struct, frozen=True):
+    """An outcome in standardised units, in which a risk is itself."""
+
+    kind: OutcomeType
+    mean: Annotated[float, Meta(ge=0, le=1)]
+    spread: float
+    reach: float = 1.0
+    """How far from the mean its bounds let a value be."""
+    recorded: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    """The share of rows that have it."""
+    rate: float = 0.0
+    """For survival: its events for each horizon at risk."""
+    further_loss: Annotated[float, Meta(ge=0, le=MOST_LOSS)] = 0.0
+    """About how much more hazard of censoring it has than the main outcome, over the horizon."""
+    patient_scale: Scales | UnsetType = UNSET
+    """For a further outcome that sites are to model: as the plan's is for the main one."""
+
+
+class ScorePlan(Struct, frozen=True, cache_hash=True):
+    """The first population is the headline's. The first outcome is the main one."""
+
+    populations: tuple[PopulationPlan, ...]
+    outcomes: tuple[OutcomePlan, ...]
+    rows_each: Annotated[float, Meta(ge=1)] = 1.0
+    """The mean number of a patient's rows, in which a frequent patient has only `census.MOST_ROWS`."""
+    repeats: Repeats | UnsetType = UNSET
+    rows_in_cluster: float = 0.0
+    """The mean number of a cluster's rows, if the study names a column of clusters."""
+    time_scale: tuple[float, ...] = ()
+    """For survival: the share of the main outcome's cumulative hazard that has accrued at `FINE_EDGES`."""
+    patient_scale: Scales = ()
+    """The same for one patient in each arm. The network's hazard also falls as its sickest leave."""
+    uncensored: tuple[tuple[float, ...], ...] = ()
+    """For survival: each arm's chance of not having been censored, in each of those intervals."""
+    cuts: tuple[Cuts, ...] | UnsetType = UNSET
+    """For survival: each measure's, unless they all have the usual ones."""
+    has_short_sites: bool = False
+    """Whether some sites follow few of their patients to the horizon, for any outcome."""
+    has_competing: bool = True
+    unexplained: Annotated[float, Meta(ge=LEAST_UNEXPLAINED, le=1)] = 1.0
+    """If the covariates nearly fix the main outcome, the share of its standard deviation that they leave.
+
+    Its sampling error is then less. So is its noise, down to what hides a patient at its bounds.
+    """
+    evidence: int = 0
+    """How many kinds of evidence of bias the learner gives."""
+    criteria: int = 0
+    """How many of the cohort's criteria are counted apart."""
+    shares: tuple[float, ...] = ()
+    """For each term of Table 1, about how many of the patients have it, or 1 for a number's."""
+    features: tuple[int, int, int] = (0, 0, 0)
+    """How many of the traits' features are plain, how many there are in all, and how many bins are
+    counted."""
+    has_many_sites: bool = False
+    """Whether there are so many summaries that each must be kept small."""
+    trim: tuple[float, float] | None = None
+    untimed: int = 0
+    """How many secondary outcomes take the main outcome's time."""
+    is_own: bool = False
+    """Whether it is for the sums that one site sends in the open, and not for the network's."""
+
+    def __post_init__(self) -> None:
+        measures = len(self.populations) + len(self.outcomes) - 1
+        repeats = self.repeats or Repeats()
+        if repeats.swings and [*map(len, repeats.swings)] != [2 * len(Swing)] * measures:
+            raise ValueError("Every measure must have its swings.")
+        if repeats.effects and len(repeats.effects) != measures:
+            raise ValueError("Every measure must have its effect.")
+        if self.cuts is UNSET:
+            return
+        if len(self.cuts) != measures:
+            raise ValueError("Every measure must have its cuts.")
+        for cuts in set(self.cuts):
+            if len(cuts) != len(USUAL_CUTS) or list(cuts) != sorted({*cuts} & {*FINE_EDGES[1:-1]}):
+                raise ValueError(f"Follow-up cannot be cut at {cuts}.")
+
+    def for_site(self, rows: tuple[float, float]) -> "ScorePlan":
+        """The plan of a site's own effect, given its noisy rows in each arm."""
+        population = PopulationPlan(rows, self.populations[0].estimand)
+        cuts = self.cuts[:1] if self.cuts else UNSET
+        repeats = self.repeats and replace(self.repeats, effects=UNSET, swings=UNSET)
+        alone = replace(
+            self, populations=(population,), outcomes=self.outcomes[:1], cuts=cuts, repeats=repeats
+        )
+        alone = replace(alone, evidence=0, shares=(), is_own=True)
+        return self._with_swings_of_part(alone) if self.has_frequent_patients else alone
+
+    def for_single_rows(self) -> "ScorePlan":
+        """A site's own plan, with the same sums but the least limits, if its patients have one row each."""
+        repeats = replace(self.repeats or Repeats(), has_more=True, swings=((1.0,) * 2 * len(Swing),))
+        return replace(
+            self, rows_each=1.0, repeats=replace(repeats, most_rows=FURTHEST * COUNT_NOISE * self.rows_hidden)
+        )
+
+    def _with_swings_of_part(self, alone: "ScorePlan") -> "ScorePlan":
+        """A limit grows as the fourth root of the number of patients who are near it."""
+        whole, part = self.headline, alone.headline
+        share = min(math.fsum(part.whom.rows) / math.fsum(whole.whom.rows), 1.0)
+        heavier = np.tile(part.usual_weight / whole.usual_weight, (len(Swing), 1))
+        heavier[[Swing.EFFECTS, Swing.PULL]] = part.usual_weight.max() / whole.usual_weight.max()
+        heavier[Swing.ROWS] = 1.0
+        swings = whole.swings * heavier * math.sqrt(math.sqrt(share)) / part.least_swings
+        its = tuple(swings.clip(1.0, part.room_for_rows).ravel().tolist())
+        repeats = replace(alone.repeats or Repeats(), effects=(whole.usual_effect,), swings=(its,))
+        return replace(alone, repeats=repeats)
+
+    @property
+    def headline(self) -> "Measure":
+        return self.measures()[0]
+
+    @property
+    def unevenness(self) -> float:
+        return (self.repeats or Repeats()).unevenness
+
+    @property
+    def most_rows(self) -> float:
+        return (self.repeats or Repeats()).most_rows
+
+    @property
+    def rows_hidden(self) -> float:
+        """Those of the patient whom the least noise hides. Its limits then have room for `most_rows`."""
+        return max(self.rows_each, self.most_rows / (FURTHEST * COUNT_NOISE))
+
+    @property
+    def has_frequent_patients(self) -> bool:
+        repeats = self.repeats or Repeats()
+        return self.rows_hidden > self.rows_each or repeats.unevenness > 1 or repeats.has_more is True
+
+    @property
+    def is_rehearsal(self) -> bool:
+        """Whether its patients' swings are still to be measured."""
+        return self.has_frequent_patients and not (self.repeats and self.repeats.swings)
+
+    @property
+    def is_survival(self) -> bool:
+        return bool(self.time_scale)
+
+    @property
+    def model_sets(self) -> range:
+        """The numbers of the sets of models that read subgroups' indicators."""
+        numbers = {each.family or 0 for each in self.populations if each.has_indicator}
+        return range(len(numbers and numbers | {0}))
+
+    def subgroups(self) -> list["Measure"]:
+        return [each for each in self.measures()[: len(self.populations)] if each.whom.subgroup is not None]
+
+    def measures(self) -> tuple["Measure", ...]:
+        """The main outcome in every population, and then each other outcome in the first."""
+        return _measures(self)
+
+
+@lru_cache(maxsize=16)
+def _measures(plan: ScorePlan) -> tuple["Measure", ...]:
+    places = [(population, 0) for population in range(len(plan.populations))]
+    places += [(0, outcome) for outcome in range(1, len(plan.outcomes))]
+    cuts = plan.cuts or (USUAL_CUTS,) * len(places)
+    return tuple(Measure(plan, *place, its) for place, its in zip(places, cuts, strict=True))
+
+
+@dataclass(frozen=True, eq=False)
+class Measure:
+    """One outcome in one population. Its arrays run (control, treated)."""
+
+    plan: ScorePlan
+    population: int
+    outcome: int
+    cuts: Cuts
+
+    @cached_property
+    def name(self) -> str:
+        return f"{self.population}.{self.outcome}"
+
+    @cached_property
+    def whom(self) -> PopulationPlan:
+        return self.plan.populations[self.population]
+
+    @cached_property
+    def what(self) -> OutcomePlan:
+        return self.plan.outcomes[self.outcome]
+
+    @property
+    def is_headline(self) -> bool:
+        return self.population == self.outcome == 0
+
+    @property
+    def is_restated(self) -> bool:
+        """Whether it is the headline again, for another estimand."""
+        return self.population > 0 and self.whom.subgroup is None
+
+    @property
+    def model_set(self) -> int | None:
+        """Which of the plan's `model_sets` scores it, or None for the headline's models."""
+        return (self.whom.family or 0) if self.whom.has_indicator else None
+
+    @property
+    def is_risk(self) -> bool:
+        return self.what.kind != "continuous"
+
+    @property
+    def has_model(self) -> bool:
+        return self.outcome == 0 or bool(self.what.patient_scale)
+
+    @property
+    def borrows_course(self) -> bool:
+        """Whether its sums say how much of its risk rests on the plan's `patient_scale`."""
+        return self.plan.has_short_sites and self.has_model and self.population == 0 and not self.plan.is_own
+
+    @property
+    def has_means(self) -> bool:
+        """With no model, a risk by the horizon follows from the hazards."""
+        return self.has_model or self.what.kind != "survival"
+
+    @property
+    def unexplained(self) -> float:
+        return 1.0 if self.outcome else self.plan.unexplained
+
+    @property
+    def has_hazards(self) -> bool:
+        return self.what.kind == "survival" and not self.is_restated
+
+    @property
+    def has_late_weights(self) -> bool:
+        return self.has_hazards and self.population == 0 and not self.plan.is_own
+
+    @property
+    def has_shared_endings(self) -> bool:
+        """Whether its sums show how far competing events go together, in a cluster or a patient's rows."""
+        plan = self.plan
+        is_grouped = plan.rows_in_cluster > 0 or plan.rows_each > 1
+        return is_grouped and plan.has_competing and self.is_headline and self.has_late_weights
+
+    @property
+    def usual_rate(self) -> float:
+        """That on which events are centred. A higher one would let a survivor move their sum too far."""
+        return min(max(self.what.rate, 0.0), 1.0)
+
+    @cached_property
+    def edges(self) -> tuple[float, ...]:
+        """Of its intervals. The headline has its curve's too, and those of the subgroups that it may stand
+        for."""
+        if not self.is_headline:
+            return (0.0, *self.cuts, 1.0)
+        of_subgroups = (cut for each in self.plan.subgroups() for cut in each.cuts)
+        return tuple(sorted({*COURSE_EDGES, *self.cuts, *of_subgroups}))
+
+    @cached_property
+    def scale(self) -> Floats:
+        """About what share of its cumulative hazard has accrued at each edge.
+
+        Cuts move with the events, so a measure's own are taken to share it out as the usual ones do.
+        """
+        if self.outcome or (self.population and self.cuts != USUAL_CUTS):
+            return floats([0.0, *USUAL_CUTS, 1.0])
+        return floats(self.plan.time_scale)[np.searchsorted(FINE_EDGES, self.edges)]
+
+    @cached_property
+    def usual_weight(self) -> Floats:
+        """That of a usual patient with a recorded outcome, over all of her rows."""
+        rows = np.maximum(floats(self.whom.rows), 1.0)
+        control, treated = rows.tolist()
+        stands_for = {
+            "ate": control + treated,
+            "att": treated,
+            "overlap": control * treated / (control + treated),
+        }
+        return stands_for[self.whom.estimand] / rows * self.plan.rows_each / self.what.recorded
+
+    @cached_property
+    def cluster_weight(self) -> Floats:
+        """That of a usual cluster's patients in this population. A site blurs a far heavier cluster."""
+        plan = self.plan
+        share = (
+            min(sum(self.whom.rows) / max(sum(plan.populations[0].rows), 1.0), 1.0)
+            if self.population
+            else 1.0
+        )
+        return share * plan.rows_in_cluster / plan.rows_each * self.usual_weight
+
+    @cached_property
+    def patients(self) -> Floats:
+        """About how many have a recorded outcome."""
+        return floats(self.whom.rows) / self.plan.rows_each * self.what.recorded
+
+    @cached_property
+    def noise(self) -> Floats:
+        """The standard deviation of the noise on each arm's weighted sums, but for those of `noise_on`."""
+        if self.has_swings:
+            return self.noise_on(Swing.WEIGHTS)
+        return self._noise_for(self.what.reach, self.unexplained)
+
+    @cached_property
+    def rows_noise(self) -> Floats:
+        """That on a sum of rows, which far bounds give no reason to raise."""
+        noise = self._noise_for(1.0, 1 / max(self.what.spread, 1.0))
+        return np.maximum(noise, self.noise) if self.has_swings else noise
+
+    @cached_property
+    def uncensored(self) -> Floats:
+        """The plan's, with this outcome's further loss."""
+        times = (floats(FINE_EDGES[:-1]) + FINE_EDGES[1:]) / 2
+        return np.clip(floats(self.plan.uncensored) * exp(-self.what.further_loss * times), 1e-9, 1.0)
+
+    @cached_property
+    def if_even(self) -> "Measure":
+        """The same measure, were no patients frequent. It has the limits for one row."""
+        return replace(self.plan, repeats=UNSET).measures()[self._place] if self.has_swings else self
+
+    @property
+    def has_swings(self) -> bool:
+        return self.plan.has_frequent_patients
+
+    @cached_property
+    def least_swings(self) -> Floats:
+        scores, weights = self.if_even.score_furthest, self.if_even.furthest
+        of_effects = np.full(2, math.sqrt(total(scores * scores)))
+        rows = np.full(2, self.if_even.most_members)
+        pull = np.full(2, FURTHEST * LEAST_NOISE * self.usual_weight.max())
+        return floats([weights, scores, weights, weights, rows, of_effects, pull])
+
+    @cached_property
+    def swings(self) -> Floats:
+        """(kinds, arms): the most that a patient may add to each sum, where some are frequent."""
+        found = self.plan.repeats and self.plan.repeats.swings
+        return self.least_swings * (floats(found[self._place]).reshape(-1, 2) if found else _UNLIMITED)
+
+    @property
+    def room_for_rows(self) -> float:
+        """The multiple of the least limits that frequent patients would need if nothing cancelled."""
+        return float((self._noise_for(self.what.reach, self.unexplained) / self.if_even.noise).max())
+
+    @property
+    def usual_effect(self) -> float:
+        effects = self.plan.repeats and self.plan.repeats.effects
+        return effects[self._place] if effects else 0.0
+
+    @cached_property
+    def has_effects(self) -> bool:
+        """Whether the arms' difference has sums of its own, since much of a swing is the same in both."""
+        places = (self.plan.repeats or Repeats()).with_effects or ()
+        return self.has_swings and self.has_model and self._place in places
+
+    @property
+    def evidence_noise(self) -> float:
+        """That on a gap between two estimates of the effect."""
+        if not self.has_swings:
+            return float(self.noise.max()) / 2
+        return float(self.swings[[Swing.MEANS, Swing.EFFECTS]].max(axis=1).min()) / FURTHEST / 2
+
+    def noise_on(self, kind: Swing) -> Floats:
+        return floats(self.swings[kind] / FURTHEST) if self.has_swings else self.noise
+
+    @property
+    def most_predicted(self) -> float:
+        """The most that a patient's predictions may add up to from the mean, in the outcome's `reach`."""
+        return self.most_rows / 2
+
+    @cached_property
+    def score_noise(self) -> Floats:
+        """That on its doubly robust scores, whose sampling error grows with the weights for censoring."""
+        if self.has_swings:
+            return self.noise_on(Swing.MEANS)
+        if self.plan.is_own or self.what.kind != "survival" or not self.plan.uncensored:
+            return self.noise
+        scale = floats(self.what.patient_scale or self.plan.time_scale)
+        seen = np.maximum(-np.diff(exp(-self.what.rate * scale)), 1e-12) * self.uncensored
+        weights = np.minimum(1 / self.uncensored, MOST_WEIGHT)
+        return self._noise_for(self.what.reach, np.sqrt(total(seen * weights * weights) / total(seen)))
+
+    @property
+    def score_furthest(self) -> Floats:
+        return FURTHEST * self.score_noise
+
+    def _noise_for(self, reach: float, relative_error: Floats | float) -> Floats:
+        least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
+        sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
+        if self.outcome == 0 and self.whom.design_effects:  # the others allow for whom they leave out
+            sampling *= np.sqrt(self.whom.design_effects)
+        least *= self.plan.rows_hidden / self.plan.rows_each
+        return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
+
+    @property
+    def counts_events(self) -> bool:
+        return self.is_risk and not self.is_restated and not self.plan.is_own
+
+    @property
+    def count_noise(self) -> Floats:
+        """That on each arm's unweighted counts."""
+        return np.full(2, COUNT_NOISE * self.plan.rows_hidden * math.sqrt(self._alike))
+
+    @property
+    def lateness_noise(self) -> Floats:
+        """The same, on a sum that grows with a patient's events and not with her rows."""
+        if not self.has_swings:
+            return self.count_noise
+        events = float((self.swings[Swing.MEANS] / self.usual_weight).max()) / (FURTHEST * LEAST_NOISE)
+        return np.minimum(self.count_noise, events * self.if_even.count_noise)
+
+    @property
+    def event_noise(self) -> Floats:
+        """That on each arm's count of events. It widens a large study's crude rates by 0.2%."""
+        sampling = self.what.spread * math.sqrt(self.patients.min() * self.plan.rows_each)
+        return np.maximum(self.count_noise, SAMPLING_SHARE / 3 * sampling)
+
+    @cached_property
+    def furthest(self) -> Floats:
+        return FURTHEST * self.noise
+
+    @cached_property
+    def most_weight(self) -> Floats:
+        """A patient's, in a sum that has no residual."""
+        return FURTHEST * np.maximum(self.noise, self.rows_noise)
+
+    @cached_property
+    def most_rows(self) -> float:
+        """The rows of usual weight for which a patient has room in a sum of outcomes."""
+        noise = self._noise_for(
+            min(self.what.reach, _USUAL_REACH), self.unexplained / max(self.what.spread, 1.0)
+        )
+        return float((FURTHEST * noise / self.usual_weight).min()) * self.plan.rows_each
+
+    @property
+    def most_members(self) -> float:
+        """A patient with more rows than this counts for only so many in the population."""
+        return (
+            float(self.swings[Swing.ROWS, 0]) if self.has_swings else max(self.most_rows, self.plan.most_rows)
+        )
+
+    @property
+    def _place(self) -> int:
+        return len(self.plan.populations) + self.outcome - 1 if self.outcome else self.population
+
+    @cached_property
+    def _alike(self) -> int:
+        """The figures that tell of the same outcome and so share one allowance of privacy."""
+        if self.plan.is_own:
+            return 2
+        if self.population == 0:
+            return 1
+        others = self.plan.populations[1:]
+        return sum((other.subgroup is None) == self.is_restated for other in others)
