@@ -1,26 +1,38 @@
-"""The balance of patients' histories is that of the patients in Table 1."""
+"""The reported balance of a history's flags."""
 
+import numpy as np
 import pytest
 
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
 from tests.omop import records as cdm
-from tests.sparse.test_studies import STUDY, hospital
+
+STUDY = cdm.study()
+SHARES = np.append(np.geomspace(0.3, 0.05, 300), np.linspace(0.95, 1.0, 30))
 
 
-def usual_difference(database, folder, study):
-    tables = {"only": cdm.compiled(database, folder, study)}
-    return run_study(parse_study(study), tables).estimate.history.before.usual
+def history_of(folder, shares_if_treated):
+    """At one site of 2,000 patients, whose treatment is by lot."""
+    rng, database = np.random.default_rng(0), cdm.Database()
+    codes = np.arange(len(SHARES)) + 1000
+    database.rows["concept"] += [(int(code), f"Code {code}", "Condition", "S") for code in codes]
+    for person in range(2000):
+        drug, shares = (cdm.TARGET_PILL, shares_if_treated) if person % 2 else (cdm.COMPARATOR_PILL, SHARES)
+        bleed = int(rng.exponential(1500)) + 1
+        database.patient(person, (drug, 0, None, 90), (cdm.GUT_BLEED, min(bleed, 900)), periods=[(-500, 800)])
+        has = rng.random(len(codes)) < shares
+        database.rows["condition_occurrence"] += [(person, int(code), -100) for code in codes[has]]
+    tables = {"site": cdm.compiled(database, folder, STUDY)}
+    return run_study(parse_study(STUDY).question(), tables).estimate.history
 
 
-def test_patients_who_are_kept_only_for_another_outcome_add_no_imbalance(tmp_path):
-    database, _ = hospital(0, 6000)
-    database.rows["condition_occurrence"] += [(person, cdm.GUT_BLEED, -450) for person in range(0, 6000, 2)]
-    alone = usual_difference(database, tmp_path, cdm.study())
-    assert usual_difference(database, tmp_path, STUDY) == pytest.approx(alone, rel=0.15)
+def test_noise_gives_no_large_difference_in_a_flag_that_nearly_everyone_has(tmp_path):
+    """Chance alone gives about 0.13, over so many flags."""
+    history = history_of(tmp_path, SHARES)
+    assert max(history.before.largest, history.after.largest) < 0.22
 
 
-def test_trimming_lessens_the_imbalance(tmp_path):
-    database, _ = hospital(0, 5000)
-    untrimmed = usual_difference(database, tmp_path, STUDY)
-    assert usual_difference(database, tmp_path, STUDY | {"trim": [0.3, 0.7]}) < 0.8 * untrimmed
+def test_a_true_difference_in_such_a_flag_is_reported_at_its_size(tmp_path):
+    history = history_of(tmp_path, np.append(SHARES[:-1], 0.85))
+    assert history.before.largest == pytest.approx(0.15 / np.sqrt(0.075 * 0.925), rel=0.25)
+    assert history.before.imbalanced == 1

@@ -2,6 +2,9 @@
 
 Each is one contrast of the arms, and not a sum for each, which halves the size. The last entry is for a flag
 that everyone has, which tells how far the arms' totals are from equal.
+
+A flag that most patients have is summed over those who lack it. A sum's noise grows with the patients in it,
+so every flag's noise is then about the same share of its standard deviation.
 """
 
 import numpy as np
@@ -13,15 +16,26 @@ from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
+from fedeffect.study.conditions import Mask
 
 NAME = "history balance"
 _USUAL_DISTANCE = 0.5
 """It leaves room for a patient with five times the usual weight, whom balance depends on."""
+_LEAST_LACKING = 0.01  # a noisy share near 1 would give a flag no spread
+
+
+def is_negated(shares: Floats) -> Mask:
+    return shares > 0.5
+
+
+def summed_shares(shares: Floats) -> Floats:
+    """The share of the patients who are in each flag's sum."""
+    return np.where(is_negated(shares), np.maximum(1 - shares, _LEAST_LACKING), shares)
 
 
 def flag_noise(model: SparseModel) -> Floats:
     """In usual patients."""
-    return graded_noise(np.append(model.shares * SHARE_UNIT, 1.0), _USUAL_DISTANCE)
+    return graded_noise(np.append(summed_shares(floats(model.shares) * SHARE_UNIT), 1.0), _USUAL_DISTANCE)
 
 
 def arm_scales(plan: ScorePlan) -> Floats:

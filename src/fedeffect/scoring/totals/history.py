@@ -6,13 +6,14 @@ import numpy as np
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Cohort
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.row_sums import ONE, Whole, rounded
 from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
 from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.learner.sparse.columns import distances
 from fedeffect.messages.learner.sparse.model import SparseModel
+from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score import history_balance
 from fedeffect.messages.score.plan import FURTHEST, ScorePlan
 from fedeffect.messages.score.sealed import narrowed
@@ -25,13 +26,15 @@ def balance_entries(
     """The end of the Score round's vector. No patient moves a contrast by over `FURTHEST` times its noise."""
     scales = history_balance.arm_scales(plan)
     noise = history_balance.flag_noise(model)
+    negated = np.append(history_balance.is_negated(floats(model.shares) * SHARE_UNIT), False)
 
     def of_flags(start: int, values: Floats) -> Whole:
         count = values.shape[1]
         flags = source.flags(start, start + count, model.histories).only(model.checked)
         flags = flags.extended(np.zeros((count, 1), np.int32), 1)
-        furthest = FURTHEST / distances(flags, noise)
-        return np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
+        furthest = FURTHEST / distances(flags, noise, negated)
+        sums = np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
+        return np.where(negated, sums[:, -1:] - sums, sums)
 
     def of_block(start: int, stop: int) -> Whole:
         rows = cohort.read(start, stop)

@@ -69,10 +69,14 @@ def graded_noise(shares: Floats, usual_distance: float) -> Floats:
     return np.maximum(np.sqrt(len(shares) * shares) / usual_distance, 1.0)
 
 
-def distances(flags: SparseFlags, noise: Floats) -> Floats:
-    """How far all of each row's flags together move the sums, in standard deviations of the noise."""
+def distances(flags: SparseFlags, noise: Floats, negated: NDArray[np.bool_] | bool = False) -> Floats:
+    """How far all of each row's flags together move the sums, in standard deviations of the noise.
+
+    The sum of a `negated` column is over the rows that lack its flag.
+    """
     squares = np.ceil(1 / (noise * noise * _DISTANCE_UNIT)).astype(np.int64)
-    return np.sqrt(flags.row_sums(squares) * _DISTANCE_UNIT)
+    held = flags.row_sums(np.where(negated, -squares, squares))
+    return np.sqrt((held + (squares * negated).sum()) * _DISTANCE_UNIT)
 
 
 def discretion(flags: SparseFlags, noise: Floats) -> Floats:
