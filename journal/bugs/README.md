@@ -1058,6 +1058,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [same-day-events-are-censored](same-day-events-are-censored.md) | `same_day_events_are_censored` (W79) |
 | [screen-arm-of-blanks-is-empty](screen-arm-of-blanks-is-empty.md) | `screen_arm_of_blanks_is_empty` (R27) |
 | [screen-landmark-swaps-arms](screen-landmark-swaps-arms.md) | `screen_landmark_swaps_arms` (W74) |
+| [short-courses-replan-for-ever](short-courses-replan-for-ever.md) | `short_courses_replan_for_ever` |
 | [start-noted-in-another-history](start-noted-in-another-history.md) | A count from an old disk could be written to the true ledger |
 | [stays-with-no-end](stays-with-no-end.md) | `stays_with_no_end` (W78) |
 | [thousands-points-read-as-decimals](thousands-points-read-as-decimals.md) | `thousands_points_read_as_decimals` (W80) |

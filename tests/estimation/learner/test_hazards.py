@@ -1,8 +1,14 @@
 """The hazards of a survival study, where the sicker and the treated are lost sooner."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
+from fedeffect.learner.site.passes import Sample
+from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.learner.problem import Model
 from fedeffect.messages.protocol import Limits
@@ -61,3 +67,26 @@ def test_a_way_of_ending_that_nobody_has_keeps_a_tiny_hazard_in_every_round(seed
 
     learn(studies.problem((*studies.GUIDES, *hazards)), sites, Limits(), note)
     assert max(centre for number, centre in centres if number >= 2) < -4
+
+
+def test_sites_fit_hazards_beside_one_whose_follow_up_ends_on_day_0():
+    """The outside case short_courses_replan_for_ever. That site's hazard of censoring was infinite."""
+    problem = studies.problem((*studies.GUIDES, Model("censored", "log"), Model("event", "log", by_arm=True)))
+    sites = {}
+    for at, (name, cohort) in enumerate(studies.network([5000, 2000, 2000], 0).items()):
+        rows, lost = cohort.whole, np.random.default_rng(at).random(cohort.rows) < (0.05 if at else 1)
+        at_risk = np.where(lost, 0.5 * bool(at), 1.0)
+        labels = np.vstack([rows.labels * [[1], [bool(at)]], lost, at_risk])
+        sites[name] = cohort.changed(labels=labels, known=np.ones(labels.shape, bool))
+    models = learn(problem, sites, Limits()).models
+    hazards = [fit_site(models, each).predict(each.whole).means["censored"].mean() for each in sites.values()]
+    assert hazards[0] > 500
+    assert hazards[1:] == pytest.approx([0.05, 0.05], rel=0.5)
+
+
+def test_a_site_finds_its_own_hazard_from_a_shared_one_that_is_past_the_cap():
+    cohort = studies.network([2000], 0).popitem()[1]
+    sample = replace(Sample.of(cohort, studies.problem(studies.GUIDES)), exposure=np.ones(2000))
+    columns = OwnColumns(np.full((1, 2000), FULL_SCALE, np.int8), np.ones(1))
+    lost = Regression(1.0 * (np.arange(2000) < 100), np.ones(2000), "log", np.array([0.04]))
+    assert np.exp(12 + newton(sample, lost, columns, np.full(2000, 12.0)).effects) == pytest.approx(0.05, 0.1)

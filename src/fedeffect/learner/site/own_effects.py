@@ -21,6 +21,7 @@ from fedeffect.support.caching import cached_property
 
 _PREDICTOR_RANGE = 6.0  # either side of its mean, as a feature
 _MOST_LOG_HAZARD = 8.0  # for each whole follow-up
+_LEAST_EXPOSURE = 2.0**-10  # of the whole follow-up, which keeps the best hazard under that
 _MOST_STEPS = 50
 _SLOW, _CONVERGED = 0.02, 0.05  # what a step gains: over the last one's, and as a chi-squared
 _REWEIGHING = 0.2  # the deviation between sites of a learned term's coefficient, as a share of it
@@ -200,8 +201,11 @@ def _errors(
     """Each row's loss, residual and variance function."""
     mean = mean_of(predictor, link)
     if link == "log":
-        expected = mean * exposure
-        return expected - labels * np.minimum(predictor, _MOST_LOG_HAZARD), labels - expected, expected
+        # An ending at time 0 would make the hazard infinite. And past its cap the loss must go on rising,
+        # or a fit that starts there cannot come back.
+        expected = mean * np.maximum(exposure, _LEAST_EXPOSURE)
+        beyond = np.maximum(predictor - _MOST_LOG_HAZARD, 0.0)
+        return expected * (1 + beyond) - labels * predictor, labels - expected, expected
     residuals = labels - mean
     if link == "logistic":
         losses = np.maximum(predictor, 0) - log(np.maximum(mean, 1 - mean)) - labels * predictor
