@@ -10,9 +10,9 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.cohort.flat.selection import first_rows
-from fedeffect.cohort.vetting.missing_codes import codes_among
 from fedeffect.data.omop.sources import is_omop
 from fedeffect.data.sources.source import TableError
+from fedeffect.dictionary.fillers import codes_among
 from fedeffect.identity.addresses import HomeError
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.unforeseen import SURE_CELLS
 from fedeffect.cohort.profile.sample import PATIENTS, in_order, rough_spread
-from fedeffect.cohort.vetting.missing_codes import codes_among, has_pile_of_zeros
+from fedeffect.dictionary.fillers import codes_among, has_pile_of_zeros
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.exact.maths import Floats, total
 from fedeffect.messages.cohort.description import NORMAL_SCORES, PROBABILITIES

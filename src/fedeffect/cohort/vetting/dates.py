@@ -11,7 +11,8 @@ from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import CachedTable
 from fedeffect.cohort.vetting.inquiry import ADJUSTED, Inquiry, asking
-from fedeffect.cohort.vetting.missing_codes import MOST_MISREAD, is_settled
+from fedeffect.cohort.vetting.missing_codes import is_settled
+from fedeffect.dictionary.fillers import MOST_MISREAD, filler_date
 from fedeffect.dictionary.origins import origin_of, question_of_clock
 from fedeffect.exact.maths import Floats
 from fedeffect.study.conditions import Mask
@@ -20,10 +21,6 @@ from fedeffect.study.formulas import spelt
 from fedeffect.study.roles import conditions, every_test, formulas, measures, reads, uses
 from fedeffect.study.table import Listed, Table, Values, read_columns
 
-_DAYS_ZERO = np.array(["1970-01-01", "1960-01-01", "1904-01-01", "2000-01-01"], "datetime64[D]").astype(float)
-"""Of Unix, of SAS and Stata, of older spreadsheets, and of PostgreSQL."""
-_STANDS_OUT = 3  # times as many rows as any other date has
-_APART_DAYS = 730
 _STRAY = 0.01  # of a column's dates
 _SLIGHT = 0.01  # of a measure's usual size
 
@@ -87,7 +84,7 @@ def _moved(minutes: int, only_at: int | None, dates: Floats) -> Floats:
 
 def _check_filler(inquiry: Inquiry, column: str) -> None:
     dates = np.asarray(inquiry.leading(column))
-    if (filler := _filler(dates[~np.isnan(dates)])) is None:
+    if (filler := filler_date(*np.unique(dates[~np.isnan(dates)], return_counts=True))) is None:
         return
     is_last = filler > np.nanmedian(dates[dates != filler])
     other = _ReadAs(inquiry.table, [column], lambda held: np.where(held == filler, np.nan, held))
@@ -95,22 +92,6 @@ def _check_filler(inquiry: Inquiry, column: str) -> None:
         finding = "seems to hold one date that stands for 'unknown' or 'never', which would be read as a date"
         remedy = "If it does, list it under `missing` in the site's mapping."
         raise asking(column, finding, remedy, "checked", True)
-
-
-def _filler(dates: Floats) -> float | None:
-    """Much the commonest date, if next to none lie near it, or it is a day zero in the midst of the others.
-
-    One at their very edge is the day on which records begin or end.
-    """
-    distinct, counts = np.unique(dates, return_counts=True)
-    if len(distinct) < 2:
-        return None
-    at = counts.argmax()
-    after = dates[dates != distinct[at]] - distinct[at]
-    is_zero = (np.abs(_DAYS_ZERO - distinct[at]) <= 1).any() and _STRAY < np.mean(after > 0) < 1 - _STRAY
-    is_apart = np.mean(np.abs(after) < _APART_DAYS) < _STRAY
-    stands_out = counts[at] > _STANDS_OUT * np.delete(counts, at).max()
-    return float(distinct[at]) if stands_out and (is_zero or is_apart) else None
 
 
 def _would_differ(inquiry: Inquiry, column: str, reread: Table, doubt: str, is_last: bool = False) -> bool:

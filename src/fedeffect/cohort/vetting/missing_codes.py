@@ -15,24 +15,21 @@ from fedeffect.cohort.flat.selection import numbers
 from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.cohort.vetting.inquiry import ADJUSTED, Batch, Inquiry, as_numbers
+from fedeffect.dictionary.fillers import CODES, LEAST_VALUES, MOST_MISREAD, codes_among, has_pile_of_zeros
 from fedeffect.dictionary.lines import add, line
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.dictionary.origins import Origin, origin_of
-from fedeffect.dictionary.usual_codes import NAMEABLE_CODES, USUAL_CODES
+from fedeffect.dictionary.usual_codes import NAMEABLE_CODES
 from fedeffect.exact.maths import Floats
-from fedeffect.messages.cohort.description import FEW_VALUES
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.study.codes import as_number
 from fedeffect.study.conditions import Condition, Mask
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import LARGEST_OUTCOME, Question
 from fedeffect.study.roles import Role, condition_of, conditions, every_test, formulas, measures, operands
-from fedeffect.study.table import Table, Values, spans, to_precision
+from fedeffect.study.table import Table, Values, spans
 
-_CODES = to_precision(np.array(USUAL_CODES)).astype(np.float64)
 _SELECTING = ("cohort", "subgroup")
-_LEAST_VALUES = 20  # other values that are needed to judge a code against
-MOST_MISREAD = 0.005  # of the patients whom a condition reads; fewer cannot move an estimate noticeably
 _FIRST_DAY = -25_566  # 2 January 1900, in days from 1970. A date far ahead already reads as never
 
 
@@ -151,7 +148,7 @@ def _as_written(inquiry: Inquiry, column: str, values: Values) -> Floats | None:
 def _suspects(inquiry: Inquiry, column: str, may_zero_be_one: bool) -> list[float]:
     values = _values(inquiry, column)
     if inquiry.table.kinds[column] == "date":
-        return [*np.unique(values[values < _FIRST_DAY]).tolist()][:_LEAST_VALUES]
+        return [*np.unique(values[values < _FIRST_DAY]).tolist()][:LEAST_VALUES]
     zeros = [0.0] if may_zero_be_one and has_pile_of_zeros(values) else []
     return [*codes_among(values).tolist(), *zeros]
 
@@ -165,45 +162,8 @@ def _is_seldom_zero(inquiry: Inquiry, column: str) -> bool:
 def _third_answers(inquiry: Inquiry, column: str) -> list[float]:
     """Codes such as a 9 beside 0 and 1, which `died = 1` would count as a survivor."""
     distinct = np.unique(_values(inquiry, column))
-    usual = np.isin(distinct, [*_CODES, 9])
+    usual = np.isin(distinct, [*CODES, 9])
     return [*distinct[usual].tolist()] if distinct[~usual].tolist() in ([0, 1], [1, 2]) else []
-
-
-def codes_among(values: Floats) -> Floats:
-    """The values that seem to be codes.
-
-    A usual code counts if it stands apart from the other values, or is far commoner than its neighbours. Any
-    other value counts only if several patients share it, and it lies very far out.
-    """
-    distinct, counts = np.unique(in_order(values), return_counts=True)
-    usual = np.isin(distinct, _CODES)
-    rest = distinct[~usual]
-    if len(rest) < 2 or counts[~usual].sum() < _LEAST_VALUES:
-        return distinct[:0]
-    low, high = rest[0], rest[-1]
-    beyond = np.maximum(low - distinct, distinct - high) / (high - low)
-    is_apart = (beyond > 0.3) | ((distinct < 0) & (low >= 0))
-    found = usual & ((beyond > 3) | (is_apart & (counts >= 3)))
-    for at in np.flatnonzero(usual & (np.abs(distinct) > 900) & (counts >= 11)):
-        around = np.r_[counts[max(at - 10, 0) : at], counts[at + 1 : at + 11]]
-        found[at] |= counts[at] > 20 * np.median(around) and counts[at] > 3 * around.max()
-    if len(distinct) > _LEAST_VALUES:
-        for end, inner, other in ((0, 1, -1), (-1, -2, 0)):
-            is_far = abs(distinct[end] - distinct[inner]) > 5 * abs(distinct[inner] - distinct[other])
-            found[end] |= is_far and counts[end] >= 11 and distinct[end] != 0
-    return distinct[found]
-
-
-def has_pile_of_zeros(values: Floats) -> bool:
-    """Far more zeros than values near zero. A count, or a level below detection, has plenty of those."""
-    ordered = in_order(values)
-    above = ordered[ordered > 0]
-    zeros = len(ordered) - len(above)
-    distinct = np.unique(above)
-    if zeros < max(5, len(ordered) / 1000) or len(distinct) <= FEW_VALUES or ordered[0] != 0:
-        return False
-    near = max(above[len(above) // 2] / 4, 2.01 * np.median(np.diff(distinct[: FEW_VALUES + 1])))
-    return bool(zeros > 10 * np.count_nonzero(above <= near))
 
 
 def with_stray_codes(dictionary: Dictionary, question: Question, table: Table, memo: Memo) -> Dictionary:
