@@ -59,6 +59,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [stating-the-result](stating-the-result.md) | What is the headline when bias and a true difference look alike? |
 | [methods](methods.md) | How can the statistics change while old estimates still audit? |
 | [censoring](censoring.md) | How do censored outcomes fit into the same rounds? |
+| [competing-time](competing-time.md) | When did the competing event happen, and when is the analyst asked? |
 | [proximal-bridges](proximal-bridges.md) | How are bridges for a hidden confounder fitted from sums? |
 | [summary-format](summary-format.md) | What form must sums have to be sealed, and to give hazard ratios and many outcomes? |
 | [bias-rule](bias-rule.md) | Which one rule for bias covers, and widens only on evidence? |

@@ -1,6 +1,6 @@
 # A later death competed with an outcome that was no longer followed
 
-**Found by** a tester (`later_death_competes_with_secondary`). Release 0.5.0 has it too. **It is partly fixed.**
+**Found by** a tester (`later_death_competes_with_secondary`). Release 0.5.0 has it too. This entry has the partial fix of 0.6.0, which [`competing_time`](../competing-time.md) replaced.
 
 **How it showed.** Bleeds were followed for less long than strokes and deaths. Their risks were 0.124 and 0.226, for 0.155 and 0.280.
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import known
+from fedeffect.study.model import StudyError
 from tests.pooled.hospitals import Hospitals, errors
 
 
@@ -18,12 +18,13 @@ def study(main, secondary, **follow_up):
     return {"treatment": "treated", "covariates": ["age"], "follow_up": follow_up, **outcomes}
 
 
-def with_a_registry(clinic_days=300, rows=20_000):
+def with_a_registry(clinic_days=300, stroke_days=9000, rows=20_000):
     """Strokes and deaths are followed for years, and bleeds only while a patient attends the clinic."""
     rng = np.random.default_rng(0)
-    death, stroke, bleed, clinic = rng.exponential([[1000], [9000], [1000], [clinic_days]], (4, rows))
+    death, stroke, bleed, clinic = rng.exponential([[1000], [stroke_days], [1000], [clinic_days]], (4, rows))
     site = {"age": rng.normal(size=rows), "treated": rng.random(rows) < 0.5, "died": death < 1500}
     end = death.clip(max=1500)
+    site["to_death"] = np.where(site["died"], death, np.nan)
     return site | timed("stroke", stroke, end) | timed("bleed", bleed, np.minimum(end, clinic))
 
 
@@ -42,10 +43,81 @@ def test_a_death_competes_though_two_columns_round_its_time_differently():
     assert errors(found.secondary_outcomes["bleed"].arms.control.outcome, RISK_OF_BLEEDING) < 3
 
 
-@known("later_death_competes_with_secondary: the main outcome's time is taken to date the death")
+@pytest.mark.parametrize("days", [1, 365.25])
+def test_a_death_competes_though_a_days_rounding_is_much_of_the_horizon(days):
+    """`short_horizon_loses_competing_deaths`, in days and in years."""
+    site = with_a_registry(clinic_days=1e9)
+    site |= {
+        "to_stroke": np.ceil(site["to_stroke"] * 7 / 365) / days,
+        "to_bleed": site["to_bleed"] * 7 / 365 / days,
+    }
+    asked = study("stroke", "bleed", competing="died")
+    asked["follow_up"]["horizon"] = 7 / days
+    found = Hospitals({"only": site}).run(asked).estimate
+    assert abs(found.secondary_outcomes["bleed"].arms.control.outcome.estimate - RISK_OF_BLEEDING) < 0.012
+
+
+DATED = {"competing": "died", "competing_time": "to_death"}
+
+
 def test_a_death_does_not_compete_with_a_main_outcome_that_was_no_longer_followed():
-    found = Hospitals({"only": with_a_registry()}).run(study("bleed", "stroke", competing="died")).estimate
+    """`later_death_competes_with_main`."""
+    sites = Hospitals({"only": with_a_registry()})
+    with pytest.raises(StudyError, match=r"'died'.*`competing_time`"):
+        _ = sites.run(study("bleed", "stroke", competing="died")).estimate
+    found = sites.run(study("bleed", "stroke", **DATED)).estimate
     assert errors(found.arms.control.outcome, RISK_OF_BLEEDING) < 3
+
+
+def test_nor_with_one_that_was_lost_after_the_main_outcome():
+    sites = Hospitals({"only": with_a_registry(stroke_days=100)})
+    with pytest.raises(StudyError, match="`competing_time`"):
+        _ = sites.run(study("stroke", "bleed", competing="died")).estimate
+    found = sites.run(study("stroke", "bleed", **DATED)).estimate
+    assert errors(found.secondary_outcomes["bleed"].arms.control.outcome, RISK_OF_BLEEDING) < 3
+
+
+def test_nor_with_any_outcome_if_all_were_lost_before_it():
+    site = with_a_registry()
+    site |= {"stroke": site["bleed"], "to_stroke": site["to_bleed"]}
+    found = Hospitals({"only": site}).run(study("stroke", "bleed", **DATED)).estimate
+    assert errors(found.arms.control.outcome, RISK_OF_BLEEDING) < 3
+    assert errors(found.secondary_outcomes["bleed"].arms.control.outcome, RISK_OF_BLEEDING) < 3
+
+
+def test_follow_up_ends_at_a_dated_death_though_its_column_runs_on():
+    site = with_a_registry(clinic_days=1e9)
+    filled = site | {"to_bleed": np.where(site["bleed"], site["to_bleed"], 1500)}
+    found, right = (
+        Hospitals({"only": each}).run(study("bleed", "stroke", **DATED)) for each in (filled, site)
+    )
+    assert found.estimate.rates.control.person_time == pytest.approx(
+        right.estimate.rates.control.person_time, rel=0.02
+    )
+
+
+def test_deaths_with_no_time_are_asked_about():
+    site = with_a_registry(rows=2000)
+    site["to_death"][::5] = np.nan
+    with pytest.raises(StudyError, match="no time in 'to_death'"):
+        _ = Hospitals({"only": site}).run(study("bleed", "stroke", **DATED)).estimate
+
+
+@pytest.mark.parametrize("event", ["stroke", "bleed"])
+def test_a_few_events_with_negative_times_are_asked_about(event):
+    """`negative_times_hide_events`. They would be censored at time zero."""
+    site = with_a_registry(clinic_days=1e9, stroke_days=1000, rows=4000)
+    site[f"to_{event}"][np.flatnonzero(site[event])[::20]] *= -1
+    sites, asked = Hospitals({"only": site}), study("stroke", "bleed")
+    with pytest.raises(StudyError, match=f"negative times in 'to_{event}'"):
+        _ = sites.run(asked).estimate
+    assert not sites.run(asked | {"cohort": f"to_{event} >= 0"}).non_contributors
+
+
+def test_negative_times_that_ignore_the_ending_are_not():
+    site = with_a_registry(clinic_days=1e9, stroke_days=1000, rows=4000)
+    site["to_stroke"][::20] *= -1
+    assert not Hospitals({"only": site}).run(study("stroke", "bleed")).non_contributors
 
 
 def after_earlier_bleeds(sizes, swayed=2.0, seed=0, **changes):

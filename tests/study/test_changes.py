@@ -249,3 +249,19 @@ def test_a_secondary_outcome_that_is_dropped_and_listed_again_keeps_its_time():
     assert last("bleed").follow_up.times == {"bleed": "days_to_bleed"}
     with pytest.raises(StudyError, match="times"):
         last("bleed AND major")
+
+
+@pytest.mark.parametrize(
+    ("change", "column"),
+    [
+        ({"horizon": 30}, "to_death"),
+        ({"competing": ""}, "days"),
+        ({"competing": "moved"}, "days"),
+        ({"competing": "moved", "competing_time": "to_move"}, "to_move"),
+    ],
+)
+def test_a_competing_events_time_goes_with_it(change, column):
+    follow_up = {"time": "days", "horizon": 90, "competing": "died", "competing_time": "to_death"}
+    base = {"treatment": "drug", "outcome": "bled", "outcome_type": "survival", "covariates": []}
+    _, variant = parse_series(base | {"follow_up": follow_up, "variants": {"other": {"follow_up": change}}})
+    assert variant.study.follow_up.competing_column == column

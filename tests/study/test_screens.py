@@ -91,3 +91,13 @@ def test_a_mistake_is_named(document, cause):
 def test_a_screen_is_not_taken_for_one_study(document):
     with pytest.raises(StudyError, match="make a series"):
         parse_study(document)
+
+
+@pytest.mark.parametrize("arms", [LEVELS, FLAT | {"arms": {"a": "drug = 'a'", "b": "drug = 'b'"}}])
+def test_with_a_landmark_both_arms_have_started_by_then(arms):
+    """`screen_landmark_swaps_arms`. A late starter of the target would pass for the comparator."""
+    follow_up = {"time": "days", "horizon": 365, "treatment_time": "First dose", "landmark": 30}
+    sooner = {"variants": {"sooner": {"follow_up": {"landmark": 7.5}}}}
+    members = parse_series(arms | {"outcome_type": "survival", "follow_up": follow_up} | sooner)
+    assert members[0].study.cohort.endswith(' AND "first dose" <= 30')
+    assert members[1].study.cohort.endswith(' AND "first dose" <= 7.5')

@@ -53,6 +53,7 @@ def _changed(base: Document, changes: Document) -> dict[str, Any]:
                 "without the landmark, which can bring in immortal time."
             )
         study.pop("follow_up", None)
+    _part_from_competing_event(base, study, changes)
     whole = convert(with_implied_keys(study), Study, StudyError)
     _check_ids_are_restated(whole, changes)
     if whole.sites and "sites" in changes:
@@ -191,6 +192,14 @@ def _edit(study: dict[str, Any], whole: Study, edits: Edits, *, keeps_modifiers:
         if whole.is_omop:  # its modifiers are covariates without being listed
             kept |= set(map(fold, whole.modifiers)) - dropped
         study["modifiers"] = [name for name in whole.modifiers if fold(name) in kept]
+
+
+def _part_from_competing_event(base: Document, study: dict[str, Any], changes: Document) -> None:
+    """The former competing event's time goes with it."""
+    before, after = (table_in(each, "follow_up") for each in (base, study))
+    is_replaced = fold(str(before.get("competing"))) != fold(str(after.get("competing")))
+    if is_replaced and after and "competing_time" not in table_in(changes, "follow_up"):
+        study["follow_up"] = {key: value for key, value in after.items() if key != "competing_time"}
 
 
 def _part_from_outcome(base: Document, study: dict[str, Any], changes: Document) -> None:

@@ -15,7 +15,17 @@ from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import COMPARISONS, ColumnMismatch, Condition, is_odd
 from fedeffect.study.dates import TEMPORAL
 from fedeffect.study.formulas import ColumnReference, Formula, Operation, names, spelt
-from fedeffect.study.table import Kind, Labels, Listed, Table, Values, is_blank, read_columns, to_precision
+from fedeffect.study.table import (
+    BLOCK_ROWS,
+    Kind,
+    Labels,
+    Listed,
+    Table,
+    Values,
+    is_blank,
+    read_columns,
+    to_precision,
+)
 
 _TICKS = 86_400_000
 """Milliseconds in a day. Differences of dates are rounded to these, so whole days stay whole."""
@@ -49,6 +59,14 @@ def offsets_of(column: str, table: Table, start: int, stop: int) -> Any:
     return table.offsets(column, start, stop) if hasattr(table, "offsets") else None
 
 
+def _has_days(column: str, table: Table) -> bool:
+    """Whether a column holds dates with no time of day, as it does if most of its values are midnights."""
+    if isinstance(table, WithDerived):
+        return table.has_days(column)
+    dates = np.asarray(table.read(column, 0, BLOCK_ROWS))
+    return bool(2 * np.count_nonzero(dates % 1 == 0) >= np.count_nonzero(~np.isnan(dates)))
+
+
 class Typed(NamedTuple):
     """A formula's kind, and a function from (table, start, stop) to its values.
 
@@ -58,6 +76,8 @@ class Typed(NamedTuple):
     kind: Kind
     values: Callable[[Table, int, int], Any]
     offsets: Callable[[Table, int, int], Any] = lambda *_: None
+    has_days: Callable[[Table], bool] = lambda _: False
+    """Whether a midnight among its values stands for a whole day."""
 
 
 def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
@@ -68,6 +88,7 @@ def typed(formula: Formula, kind_of: Callable[[str], Kind]) -> Typed:
                 kind_of(name),
                 functools.partial(_operand, name, kind_of(name)),
                 functools.partial(offsets_of, name),
+                functools.partial(_has_days, name),
             )
         case Condition():
             return Typed("number", functools.partial(_truth_values, formula))
@@ -97,6 +118,7 @@ class WithDerived:
     def __init__(self, table: Table, formulas: Mapping[str, Formula], flags: Collection[str] = ()) -> None:
         """In the derived columns that `flags` names, any value but 0 and 1 is read as blank."""
         self._flags = flags
+        self._has_days: dict[str, bool] = {}
         self._table, self._derived, self.rows = table, derived_kinds(formulas, table.kinds), table.rows
         self.kinds = {name: kind for name, kind in table.kinds.items() if name not in formulas}
         self.kinds |= {name: each.kind for name, each in self._derived.items()}
@@ -119,6 +141,12 @@ class WithDerived:
     def offsets(self, column: str, start: int, stop: int) -> Any:
         derived = self._derived.get(column)
         return derived.offsets(self, start, stop) if derived else offsets_of(column, self._table, start, stop)
+
+    def has_days(self, column: str) -> bool:
+        if column not in self._has_days:
+            derived = self._derived.get(column)
+            self._has_days[column] = derived.has_days(self) if derived else _has_days(column, self._table)
+        return self._has_days[column]
 
     def _computed(self, derived: Typed, start: int, stop: int) -> Floats:
         with np.errstate(all="ignore"):
@@ -174,20 +202,31 @@ def _operation(operation: Operation, operands: Sequence[Typed]) -> Typed:
         raise ColumnMismatch(f"Cannot work out {spelt(operation)}: {', and '.join(held)}.")
     kind, compute = rule
 
+    def has_days(table: Table) -> bool:
+        return any(each.has_days(table) for each in operands if each.kind == "date")
+
     if kind == "date" and operator in _CHOOSING:
         chosen = functools.partial(_chosen, operator, operands)
-        return Typed(kind, lambda *rows: _finite(chosen(*rows)[0]), lambda *rows: chosen(*rows)[1])
+        return Typed(kind, lambda *rows: _finite(chosen(*rows)[0]), lambda *rows: chosen(*rows)[1], has_days)
 
     def values(*rows: Any) -> Floats:
         given = [each.values(*rows) for each in operands]
         if kinds == ("date", "date"):
-            given[1] = _on_first_clock(*given, *(each.offsets(*rows) for each in operands))
+            # Beside a day, a timestamp counts as its own day. Else an event on it would come before it.
+            first, second = (
+                (its % 1 == 0) & each.has_days(rows[0]) for its, each in zip(given, operands, strict=True)
+            )
+            on_one_clock = given[0], _on_first_clock(*given, *(each.offsets(*rows) for each in operands))
+            given = [
+                np.where(first | second, np.floor(own), its)
+                for own, its in zip(given, on_one_clock, strict=True)
+            ]
         return _finite(compute(*given))
 
     def offsets(*rows: Any) -> Any:
         return operands[kinds.index("date")].offsets(*rows)
 
-    return Typed(kind, values, offsets) if kind == "date" else Typed(kind, values)
+    return Typed(kind, values, offsets, has_days) if kind == "date" else Typed(kind, values)
 
 
 def _on_first_clock(first: Any, second: Any, first_offsets: Any, second_offsets: Any) -> Any:

@@ -50,6 +50,8 @@ class FollowUp(_Section, frozen=True, kw_only=True):
     time: str
     horizon: float
     competing: str | None = None
+    competing_time: str | UnsetType = UNSET
+    """The column that dates the competing event. Without it, `time` does."""
     treatment_time: str | None = None
     landmark: float | None = None
     times: dict[str, str] | UnsetType = UNSET
@@ -57,10 +59,15 @@ class FollowUp(_Section, frozen=True, kw_only=True):
     on_treatment: OnTreatment | UnsetType = UNSET
 
     @property
+    def competing_column(self) -> str:
+        return self.competing_time or self.time
+
+    @property
     def endings(self) -> tuple[str, ...]:
         """The columns of the times at which follow-up can end."""
         stops = self.on_treatment.columns if self.on_treatment else ()
-        return (self.time, *(self.times or {}).values(), *stops)
+        competing = (self.competing_time,) if self.competing_time else ()
+        return (self.time, *(self.times or {}).values(), *competing, *stops)
 
 
 class Coverage(_Section, frozen=True, kw_only=True):

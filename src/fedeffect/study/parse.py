@@ -120,6 +120,7 @@ def folded(study: Study) -> Study:
             time=fold(follow_up.time),
             treatment_time=start and fold(start),
             competing=competing,
+            competing_time=fold(follow_up.competing_time or "") or UNSET,
             on_treatment=_folded_window(follow_up.on_treatment) if follow_up.on_treatment else UNSET,
         )
     fold_outcome = fold if study.outcome_type == "continuous" else folded_condition
@@ -210,6 +211,8 @@ def _check_follow_up(study: Study) -> None:
         raise StudyError(f"`follow_up.horizon` must be a positive number, up to {LONGEST_HORIZON:g}.")
     if (follow_up.treatment_time is None) != (follow_up.landmark is None):
         raise StudyError("`follow_up.treatment_time` and `follow_up.landmark` need each other.")
+    if follow_up.competing_time and not follow_up.competing:
+        raise StudyError("`follow_up.competing_time` dates the `competing` event, so it needs one.")
     if follow_up.landmark is not None and not 0 <= follow_up.landmark < follow_up.horizon:
         raise StudyError("`follow_up.landmark` must be at least 0, and before the horizon.")
     if follow_up.on_treatment:

@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType, structs
 
 from fedeffect.study.changes import CHOOSING, REMOVED, Edits, changed, with_its_time, with_outcome
 from fedeffect.study.differences import differences
+from fedeffect.study.formulas import ColumnReference, spelt
 from fedeffect.study.grammar import as_term
 from fedeffect.study.meanings import Meanings, meanings, outdated, subjects, table_in
 from fedeffect.study.model import Study, StudyError, Terms
@@ -47,7 +48,7 @@ _OUTCOME_KEYS = (
     "negative_controls",
     "labels",
 )
-_TIMED = {"horizon", "landmark", "treatment_time", "times", "on_treatment"}
+_TIMED = {"horizon", "landmark", "treatment_time", "competing_time", "times", "on_treatment"}
 """The keys of [follow_up] that are in the unit of its `time`."""
 _MEASURING = {"outcome", "outcome_type", "outcome_bounds", "derived"}
 """The keys by which another outcome can be on a scale of its own."""
@@ -198,12 +199,18 @@ def _check_are_read(
 
 
 def _parsed(document: Document, in_an_arm: str | None) -> Study:
-    """The arms' condition comes first in the cohort, whatever a variant has made of the rest."""
+    """The arms' condition comes first in the cohort, whatever a variant has made of the rest.
+
+    With a landmark, a patient is in an arm only if she had started it by then.
+    """
     if in_an_arm is None:
         return parse_member(document)
-    own = convert(document, Study, StudyError).cohort
-    cohort = in_an_arm if own is None else f"{in_an_arm} AND {as_term(own)}"
-    return parse_member({**document, "cohort": cohort})
+    study, terms = convert(document, Study, StudyError), [in_an_arm]
+    if (plan := study.follow_up) and plan.treatment_time and plan.landmark is not None:
+        terms.append(f"{spelt(ColumnReference(fold(plan.treatment_time)))} <= {plan.landmark:.15g}")
+    if study.cohort is not None:
+        terms.append(as_term(study.cohort))
+    return parse_member({**document, "cohort": " AND ".join(terms)})
 
 
 def _defining(study: Study, outcome: Document) -> set[tuple[str, object]]:

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.flat.encoded import EncodedCohort
-from fedeffect.cohort.flat.selection import Exits, as_outcome, numbers, truth
+from fedeffect.cohort.flat.selection import Exits, as_outcome, numbers, rounding_between, truth
 from fedeffect.cohort.listed_events import with_events
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome, Places, Unread
@@ -47,6 +47,16 @@ class WithOtherOutcomes:
     @property
     def workspace(self) -> Workspace:
         return self.encoded.workspace
+
+    @cached_property
+    def roundings(self) -> dict[str, float]:
+        """For each column of times, how far it can differ from the competing event's about one moment."""
+        plan = self.question.follow_up
+        assert plan is not None
+        return {
+            column: rounding_between(self.table, column, plan.competing_column) if plan.competing else 0.0
+            for column in (plan.time, *(plan.times or {}).values())
+        }
 
     def runs(self) -> list[list[Span]]:
         return self.encoded.runs()
@@ -104,8 +114,8 @@ class _Piece:
             rows = np.flatnonzero(differs & self._is_member)
             return _NOBODY, *_unless(~event.known[rows], self._places[rows], np.ones(len(rows)))
         time = numbers(self._table, other.time, *self._span)
-        rows = np.flatnonzero((differs | (time != self._usual_time) | self._never_at_risk) & self._is_member)
-        lived, ending = self._exits.follow_up(event.holds, time, rows)
+        rows = np.flatnonzero((differs | (time != self._usual_time) | self._always_listed) & self._is_member)
+        lived, ending = self._exits.follow_up(event.holds, time, self._cohort.roundings[other.time], rows)
         is_missing = ~event.known[rows] | self._is_out(lived)
         had_it_before = is_missing & (ending == Ending.EVENT)
         excluded, places, is_missing, *timed = _unless(
@@ -115,7 +125,7 @@ class _Piece:
 
     @cached_property
     def at_risk(self) -> Arrays:
-        return self._exits.follow_up(np.zeros(len(self._usual_time), bool), self._usual_time, self._rows)
+        return self._exits.follow_up(np.zeros(len(self._usual_time), bool), self._usual_time, 0.0, self._rows)
 
     def _measured(self, column: str, scaling: Outcome) -> Arrays:
         values = as_outcome(self._table.read(column, *self._span), column)
@@ -131,10 +141,13 @@ class _Piece:
         return ~(lived > 0) if self._exits.plan.landmark else np.isnan(lived)
 
     @cached_property
-    def _never_at_risk(self) -> Mask:
-        never = np.zeros(len(self._usual_time), bool)
-        never[self._rows] = self._is_out(self.at_risk[0])
-        return never
+    def _always_listed(self) -> Mask:
+        """The rows that are never at risk, and those whose competing event may be after follow-up."""
+        listed = np.zeros(len(self._usual_time), bool)
+        listed[self._rows] = self._is_out(self.at_risk[0])
+        if self._exits.competing is not None:
+            listed |= self._exits.competing & (self._exits.competing_time > self._usual_time)
+        return listed
 
     @cached_property
     def _usual_time(self) -> Floats:

@@ -25,7 +25,7 @@ from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, OnTreatment, Question
 from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision
 
-_ROUNDING = 0.04  # of the horizon, by which two columns may date one event apart: over a day in a month
+_LEADING_ROWS = 1 << 14  # a uniform sample, which shows how a column of times is rounded
 
 _SHOWS_AN_EMPTY_ARM = 100
 """Patients. A smaller site may well have nobody in an arm by chance."""
@@ -174,31 +174,52 @@ def select(question: Question, table: Table, start: int, stop: int) -> Selection
     return selection
 
 
+def time_step(table: Table, column: str) -> float:
+    """The step to which a column's times are rounded, such as a day. It is next to 0 if they are not.
+
+    It is a low quantile of the gaps between distinct times, so that a few odd ones change nothing.
+    """
+    gaps = np.diff(np.unique(floats(numbers(table, column, 0, _LEADING_ROWS))))
+    gaps = np.sort(gaps[gaps > 0])
+    return float(gaps[len(gaps) // 4]) if len(gaps) else 0.0
+
+
+def rounding_between(table: Table, first: str, second: str) -> float:
+    """The most by which two columns of times can differ about one moment."""
+    return 0.0 if first == second else 1.001 * max(time_step(table, first), time_step(table, second))
+
+
 @dataclass(frozen=True)
 class Exits:
     """What may end some rows' follow-up, whatever the outcome."""
 
     plan: FollowUp
     competing: Mask | None
+    competing_time: Floats
     last_on_treatment: Floats | None
-    alive_until: Floats
-    """The main outcome's time, less some rounding. A competing event cannot have come before it."""
 
     @classmethod
     def of(cls, plan: FollowUp, table: Table, span: blocks.Span) -> "Exits":
         competing = truth(plan.competing, table, *span).holds if plan.competing else None
         last = _last_on_treatment(plan.on_treatment, table, span) if plan.on_treatment else None
-        return cls(plan, competing, last, numbers(table, plan.time, *span) - _ROUNDING * plan.horizon)
+        return cls(plan, competing, numbers(table, plan.competing_column, *span), last)
 
     def follow_up(
-        self, event: Mask, time: Floats, rows: Places | slice = slice(None)
+        self, event: Mask, time: Floats, rounding: float, rows: Places | slice = slice(None)
     ) -> tuple[Floats, NDArray[np.uint8]]:
-        """Each row's share of the period that it lived through, or NaN if unrecorded, and its `Ending`."""
+        """Each row's share of the period that it lived through, or NaN if unrecorded, and its `Ending`.
+
+        A competing event counts unless it came more than `rounding` after the outcome's follow-up had ended.
+        """
         time = time[rows].astype(np.float64)
         origin, horizon = to_precision([self.plan.landmark or 0.0, self.plan.horizon]).tolist()
         ending = np.full(len(time), Ending.CENSORED, np.uint8)
         if self.competing is not None:
-            ending[self.competing[rows] & ~(time < self.alive_until[rows])] = Ending.COMPETING
+            dated = self.competing_time[rows]
+            competes = self.competing[rows] & ~event[rows] & ~(dated > time + rounding)
+            ending[competes] = Ending.COMPETING
+            if self.plan.competing_time:
+                time = np.where(competes & (dated < time), dated, time)
         ending[event[rows]] = Ending.EVENT
         if self.last_on_treatment is not None:
             last = self.last_on_treatment[rows]
@@ -222,7 +243,11 @@ def _followed_up(
     selection: Selection, event: Truth, plan: FollowUp, table: Table, span: blocks.Span
 ) -> Selection:
     """With a landmark, the arms are fixed there, and only those still followed up are compared."""
-    lived, ending = Exits.of(plan, table, span).follow_up(event.holds, numbers(table, plan.time, *span))
+    time, rounding = (
+        numbers(table, plan.time, *span),
+        rounding_between(table, plan.time, plan.competing_column),
+    )
+    lived, ending = Exits.of(plan, table, span).follow_up(event.holds, time, rounding)
     selection = dataclasses.replace(selection, outcome=lived, ending=ending)
     if plan.treatment_time is None:
         return selection

@@ -1,12 +1,13 @@
 """Asks about a survival study's times and events. The shares are judgements."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass, replace
 
 import numpy as np
 from msgspec import UNSET, structs
 
-from fedeffect.cohort.flat.selection import numbers, truth
+from fedeffect.cohort.flat.selection import numbers, rounding_between, truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.cohort.vetting import blanks
 from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, UnlikeOthers, asking
@@ -24,6 +25,7 @@ from fedeffect.study.table import is_blank
 _SOME_WOULD_STOP = 100  # patients
 _FAR_FEWER = 10  # times as few competing events after the main outcome as its other patients imply
 _UNTIMED_GAP, _INSTANT_GAP = 0.1, 0.5  # between two endings' shares of patients with no time, and with 0
+_MISDATED = 0.02  # of the patients. So many losses that pass for deaths lower a risk by about 1% of itself
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,65 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
     for other in other_outcomes(question) if plan.competing else ():
         if other.time not in (None, plan.time):
             _check_later_deaths(inquiry, plan, other)
+            if not plan.competing_time:
+                _check_undated_deaths(inquiry, plan, other)
+    if plan.competing_time:
+        _check_dated_deaths(inquiry, plan, plan.competing_time)
+
+
+def _check_undated_deaths(inquiry: Inquiry, plan: FollowUp, other: Other) -> None:
+    """Without `competing_time`, the main outcome's time dates the competing event.
+
+    That is wrong for a patient whom another outcome follows for longer. It says nothing of one who had the
+    main outcome first, which matters if the other outcome's follow-up often ends before death.
+    """
+    assert plan.competing and other.time
+    question = inquiry.question
+    events = [condition_of(question, text) for text in (question.outcome, other.text, plan.competing)]
+    rounding = rounding_between(inquiry.table, plan.time, other.time)
+    counts = np.zeros(5, int)
+    for batch in inquiry.batches(
+        {plan.time, other.time, *(name for each in events for name in each.columns())}
+    ):
+        main, own, died = (each.evaluate(batch.columns).holds for each in events)
+        time, own_time = (np.asarray(batch.columns[column]) for column in (plan.time, other.time))
+        ended = died & ~own & (own_time < plan.horizon)
+        is_earlier = own_time + rounding < time
+        outlived = died & ~main & (time < plan.horizon) & (own_time > time + rounding)
+        groups = outlived, ended & main & ~is_earlier, ended & ~main, ended & ~main & is_earlier
+        counts += [batch.patients(), *map(batch.patients, groups)]
+    patients, outlasting, undated, dated, lost = counts.tolist()
+    about = (
+        "undated deaths",
+        question.outcome,
+        other.text,
+        plan.competing,
+        plan.time,
+        other.time,
+        plan.horizon,
+    )
+    misdated = outlasting + undated * lowered(lost, dated, inquiry.limits, *about) // max(dated, 1)
+    if inquiry.is_enough(misdated, *about, least=_MISDATED * patients):
+        raise NotEstimable(
+            f"The times in {plan.time!r} and {other.time!r} end apart for patients who had the competing "
+            f"event, {plan.competing!r}, so they do not say when it happened. Name the column of its time in "
+            "`competing_time`, under [follow_up]."
+        )
+
+
+def _check_dated_deaths(inquiry: Inquiry, plan: FollowUp, column: str) -> None:
+    assert plan.competing
+    numbers(inquiry.table, column, 0, 0)  # refuses text
+    competing = condition_of(inquiry.question, plan.competing)
+    marked = untimed = 0
+    for batch in inquiry.batches({column, *competing.columns()}):
+        died = competing.evaluate(batch.columns).holds
+        marked += batch.patients(died)
+        untimed += batch.patients(died & ~(np.asarray(batch.columns[column]) >= 0))
+    about = "untimed deaths", plan.competing, column
+    if not _is_checked(inquiry, column) and inquiry.is_enough(untimed, *about, least=_MISDATED * marked):
+        finding = f"gives no time in {column!r}, or a negative one, for patients who had the competing event"
+        raise asking(_stored(inquiry, column), finding, "It must date each of them.", "checked", True)
 
 
 def _check_later_deaths(inquiry: Inquiry, plan: FollowUp, other: Other) -> None:
@@ -181,6 +242,17 @@ def _check_times(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) -> Non
     if inquiry.is_enough(count(time < 0), "negative", about, least=count(time > 0)):
         finding = f"gives mostly negative times in {plan.time!r}"
         raise asking(column, finding, "Subtract its dates the other way round.", "checked", True)
+    for had, ending in (("the event", event), ("the competing event", competing & ~event)):
+        # Such a row is censored at time zero, which hides its ending unless other rows are as often negative.
+        others, endings = count(~ending), count(ending)
+        negative = lowered(count((time < 0) & ~ending), others, inquiry.limits, had, "negative", about)
+        expected = negative * endings / max(others, 1)
+        by_chance = 4 * math.sqrt(expected * (1 + endings / max(others, 1)))
+        least = expected + by_chance + math.sqrt(endings) / 2  # half of the standard error of their count
+        if inquiry.is_enough(count((time < 0) & ending), had, "negative", about, least=least):
+            finding = f"gives negative times in {plan.time!r} for patients who had {had}"
+            remedy = f"Correct them, or if it came before time zero, add {plan.time} >= 0 to the cohort."
+            raise asking(column, finding, remedy, "checked", True)
     for had, ending, lacking, gap in (
         ("the event", event, ~(time >= 0), _UNTIMED_GAP),
         # A blank event may hide one that came first, so those rows are judged only among all who died.

@@ -67,6 +67,7 @@ _FLAT_FOLLOW_UP = (
     _column("follow_up.time", "Time column", "To the event, or to the end of follow-up.", is_required=True),
     Field("follow_up.horizon", "Horizon", "In the time column's units.", is_required=True),
     _column("follow_up.competing", "Competing event", "Such as death."),
+    _column("follow_up.competing_time", "Its time", "Needed if some outcome's follow-up ends before it."),
     Field(
         "follow_up.on_treatment",
         "End follow-up when treatment ends",

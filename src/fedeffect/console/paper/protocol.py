@@ -75,7 +75,7 @@ def _flat_design(study: Study) -> Iterator[tuple[str, str]]:
     if follow_up.treatment_time:
         yield "Treatment strategies", f"Treatment counts if {follow_up.treatment_time} is by the landmark."
     if follow_up.competing:
-        yield "Follow-up", f"The competing event is {follow_up.competing}."
+        yield "Follow-up", f"The competing event is {follow_up.competing}, by {follow_up.competing_column}."
     if window := follow_up.on_treatment:
         stop = f"{window.lag:g} {terms.time_unit} after {window.stop}" if window.lag else f"at {window.stop}"
         ends = [stop] * bool(window.stop) + [f"at {window.switch}"] * bool(window.switch)

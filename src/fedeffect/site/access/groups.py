@@ -220,7 +220,8 @@ def _main_readers(question: Question) -> list[Reader]:
     readers = [_reader(question, question.outcome, question.outcome_type)]
     if plan := question.follow_up:
         stops = plan.on_treatment.columns if plan.on_treatment else ()
-        readers += [ColumnReference(name) for name in (plan.time, plan.treatment_time, *stops) if name]
+        times = (plan.time, plan.treatment_time, plan.competing_time or None, *stops)
+        readers += [ColumnReference(name) for name in times if name]
     return readers
 
 

@@ -51,6 +51,8 @@ def with_implied_keys(document: object) -> object:
         raise StudyError(
             "[follow_up.on_treatment] is for flat tables. A design takes [new_users.on_treatment]."
         )
+    if "competing_time" in follow_up:
+        raise StudyError("`follow_up.competing_time` is for flat tables. OMOP tables date each death.")
     timing: dict[str, Any] = {
         "time": columns.days_to(fold(str(document.get("outcome")))),
         "competing": columns.DIED,
