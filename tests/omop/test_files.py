@@ -1,6 +1,7 @@
 """Tables as people save them give one cohort, or a message that names the fault and quotes no value."""
 
 import gzip
+from decimal import Decimal
 
 import duckdb
 import pyarrow as pa
@@ -10,6 +11,7 @@ import pytest
 from fedeffect.data.omop import compiler
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Access, Allowance, Unusable
+from fedeffect.data.sources.site_folder import find_sources
 from fedeffect.data.sources.source import TableError
 from fedeffect.support import checkpoints
 from tests.omop import records as cdm
@@ -154,3 +156,48 @@ def test_records_that_go_to_disk_keep_to_its_limit_and_leave_nothing_behind(tmp_
         running.attach_bulk(1 << 40)
         running.run("CREATE TABLE bulk.noise AS SELECT hash(range) FROM range(100000000)")
     assert not [*tmp_path.iterdir()]
+
+
+@pytest.mark.parametrize("as_csv", [False, True])
+@pytest.mark.parametrize("name", ["St Mary's [2024]", "what?", "a*b"])
+def test_the_tables_and_the_home_may_have_any_name(tmp_path, database, name, as_csv):
+    (home := tmp_path / "homes" / name).mkdir(parents=True)
+    odd = compiled(database.write(tmp_path / "tables" / name, as_csv=as_csv), home)
+    assert odd.version == compiled(database, tmp_path).version
+
+
+@pytest.mark.parametrize("kind", [pa.decimal128(38, 9), pa.decimal256(76, 38)])
+def test_long_ids_in_wide_decimals_stay_apart(tmp_path, database, kind):
+    folder = database.write(tmp_path / "cdm")
+    for name in (name for name, columns in cdm.COLUMNS.items() if "person_id" in columns):
+        rows = database.table(name)
+        ids = pa.array([Decimal(2**60 + each) for each in rows["person_id"].to_pylist()], kind)
+        pq.write_table(rows.set_column(0, "person_id", ids), folder / f"{name}.parquet")
+    table = compiled(folder, tmp_path)
+    assert (table.rows, (table.read("bleed", 0, 30) == 1).sum()) == (30, 18)
+
+
+def test_tables_may_be_txt_files_and_a_note_is_no_table(tmp_path, database):
+    """The case folder_of_text_files_is_no_site."""
+    folder = database.write(tmp_path / "sites" / "county", as_csv=True)
+    for file in [*folder.glob("[!d]*.csv")]:
+        file.rename(file.with_suffix(".txt"))
+    (folder / "death.txt").write_text("Deaths come from the regional registry.\n")
+    source = find_sources(folder.parent)["county"]
+    assert compiled(source, tmp_path).version == compiled(database, tmp_path).version
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("concept_relationship.csv", "concept_id_1,concept_id_2,relationship_id\n1,2,Maps to\n"),
+        ("CONCEPT_SYNONYM.csv", "concept_id,concept_synonym_name,language_concept_id\n1,x,2\n"),
+        ("concept_counts.csv", "concept_id,records\n1,2\n"),
+    ],
+)
+def test_another_table_is_no_part_of_an_absent_one(tmp_path, database, name, text):
+    """The case concept_relationship_stops_site."""
+    folder = database.write(tmp_path / "cdm")
+    (folder / "concept.parquet").unlink()
+    (folder / name).write_text(text)
+    assert compiled(folder, tmp_path).rows == 30

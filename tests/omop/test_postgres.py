@@ -11,6 +11,7 @@ from pyarrow import csv
 
 from fedeffect.data.omop import compiler, sources
 from fedeffect.data.omop.cdm import TABLES
+from fedeffect.data.sources.postgres import read_only
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site import operator
 from fedeffect.site.access.policy import open_policy
@@ -427,3 +428,28 @@ def test_a_reload_that_has_some_rows_of_every_visit_is_waited_for(server, tmp_pa
     execute(server, f"TRUNCATE {stored}", f"INSERT INTO {stored} TABLE {schema}.half")
     with pytest.raises(TableError, match="unfinished"):
         cohorts.compiled(design, open_policy())
+
+
+def test_a_session_that_the_server_ends_for_idling_is_named(server):
+    source = loaded(server, "idle", cdm.Database())
+    execute(server, "ALTER ROLE idle SET idle_in_transaction_session_timeout = '1s'")
+    with pytest.raises(TableError, match="idle_in_transaction_session_timeout"), read_only(source):
+        execute(
+            server,
+            "DO $$ BEGIN WHILE EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'idle') LOOP "
+            "PERFORM pg_stat_clear_snapshot(), pg_sleep(0.05); END LOOP; END $$",
+        )
+
+
+def test_a_standby_s_conflict_is_named(server, tmp_path):
+    source = loaded(server, "conflict", cdm.Database().patient(1, (cdm.TARGET, 0), deaths=[5]))
+    execute(
+        server,
+        "ALTER TABLE conflict.death RENAME TO dead",
+        "CREATE FUNCTION conflict.cancel() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RAISE EXCEPTION "
+        "'canceling statement due to conflict with recovery' USING ERRCODE = '40001'; END $$",
+        "CREATE VIEW conflict.death AS SELECT * FROM conflict.dead WHERE conflict.cancel()",
+        "GRANT SELECT ON conflict.death TO conflict",
+    )
+    with pytest.raises(TableError, match="max_standby_streaming_delay"):
+        cdm.compiled(source, tmp_path)

@@ -16,7 +16,7 @@ from pathlib import Path
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.dictionary import idle_entries, publish
 from fedeffect.client.progress import Steps
-from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.data.sources.site_folder import find_sources, passed_over
 from fedeffect.dictionary.model import Dictionary
 from fedeffect.dictionary.parse import dictionary_beside
 from fedeffect.identity.home import Home, write_file
@@ -81,6 +81,8 @@ def local_network(
     This forks, so call it from the main thread, before any other thread starts.
     """
     sources = find_sources(sites.absolute())
+    for path in passed_over(sites, sources):
+        print(f"{path} holds no table, so it is no site.", file=sys.stderr)
     dictionary = dictionary_beside(sites)
     home = home.absolute()
     with ExitStack() as stack:

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fedeffect.data.sources.site_folder import find_sources
+from fedeffect.data.sources.site_folder import find_sources, passed_over
 from fedeffect.data.sources.source import TableError
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
@@ -251,3 +251,25 @@ def test_a_year_of_monthly_rows_of_the_same_patients_is_read(tmp_path):
     rows, rng = people().assign(patient_id=[f"p{at}" for at in range(4000)]), np.random.default_rng(1)
     months = (rows.assign(month=month, fell=rng.random(4000) < 0.15) for month in range(12))
     assert snapshot_of(export(tmp_path / "t", *months)).rows == 48_000
+
+
+@pytest.mark.parametrize("name", ["PERSON.xlsx", "2026/person.dat", "export.sqlite", "tables.tar.gz"])
+def test_a_folder_of_tables_in_any_format_is_not_left_out_in_silence(tmp_path, name):
+    part(tmp_path / "north.parquet", 80)
+    (file := tmp_path / "county" / name).parent.mkdir(parents=True)
+    file.write_text("person_id|gender_concept_id|year_of_birth\n" + "1|8507|1950\n" * 30)
+    with pytest.raises(TableError, match=r"county cannot be read"):
+        find_sources(tmp_path)
+
+
+def test_a_folder_with_no_table_is_named_unless_it_is_a_home(tmp_path):
+    part(tmp_path / "north" / "0.parquet", 80)
+    part(tmp_path / "home" / "nodes" / "0.parquet", 80)
+    (tmp_path / "home" / "network.toml").touch()
+    (tmp_path / "mount").mkdir()
+    (tmp_path / "link").symlink_to("unmounted")
+    sources = find_sources(tmp_path)
+    assert ([*sources], passed_over(tmp_path, sources)) == (
+        ["north"],
+        [tmp_path / "link", tmp_path / "mount"],
+    )

@@ -3,6 +3,7 @@
 Queries are fixed text. Whatever an analyst wrote reaches them as numbers, in tables or as parameters.
 """
 
+import glob
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -125,7 +126,9 @@ def engine(allowance: Allowance, spill: Path, readable: Iterable[Path] = ()) -> 
         "preserve_insertion_order": False,
     }
     with _cleared(spill), duckdb.connect(config=settings) as connection, ThreadPoolExecutor(1) as runner:
-        connection.execute("SET allowed_directories = ?", [[str(each) for each in (spill, *readable)]])
+        folders = [str(each) for each in (spill, *readable)]
+        # DuckDB checks a file's name before it expands the pattern, and again after.
+        connection.execute("SET allowed_directories = ?", [[*folders, *map(glob.escape, folders)]])
         connection.execute(
             "SET enable_progress_bar = false; SET TimeZone = 'UTC'; SET enable_external_file_cache = false; "
             "SET enable_external_access = false; SET lock_configuration = true"
@@ -162,7 +165,7 @@ def _explained(error: Exception) -> Exception:
         return TableError(_NO_DISK)
     if "Out of Memory Error" in words:
         return checkpoints.OverLimit()
-    if isinstance(error, OSError) and error.errno:
+    if isinstance(error, OSError) and (error.errno or "[libpq]" in words):
         return error
     is_in_bytes = isinstance(error, duckdb.ProgrammingError | duckdb.DataError) or type(error) is duckdb.Error
     return (Unreadable if is_in_bytes else TableError)(

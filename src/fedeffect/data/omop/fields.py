@@ -33,7 +33,7 @@ class Spelling(NamedTuple):
     """The settings that say how values are written."""
 
     missing: frozenset[str]  # besides the usual blanks
-    decimal: str
+    decimal: str | None
     date_order: str | None
     encoding: str
     separator: str | None

@@ -163,7 +163,8 @@ def _is_exact(kind: str, stored: Any) -> bool:
     is_whole = pa.types.is_integer(stored) or pa.types.is_null(stored)
     if kind == "id":
         return bool(is_whole and stored != pa.uint64())
-    return bool(is_whole or pa.types.is_floating(stored) or pa.types.is_decimal(stored))
+    is_narrow = pa.types.is_decimal(stored) and stored.precision <= 38  # DuckDB reads a wider one as a double
+    return bool(is_whole or pa.types.is_floating(stored) or is_narrow)
 
 
 class FileStore:

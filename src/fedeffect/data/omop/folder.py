@@ -12,11 +12,25 @@ from typing import NamedTuple
 from fedeffect.data.omop import cdm, glimpses
 from fedeffect.data.sources import folders
 from fedeffect.data.sources.files import Stamp, stamp
-from fedeffect.data.sources.source import PARQUET_SUFFIXES, TEXT_SUFFIXES, TableError, Unreadable
+from fedeffect.data.sources.source import (
+    MAYBE_TEXT_SUFFIXES,
+    PARQUET_SUFFIXES,
+    TEXT_SUFFIXES,
+    TableError,
+    Unreadable,
+)
 
-_SUFFIX = re.compile(r"(\.[ct]sv(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
+_SUFFIX = re.compile(r"(\.([ct]sv|txt)(\.gz)?|(\.(snappy|zstd|gz))?\.parquet|\.pq)$", re.IGNORECASE)
 _NAMES = {table.name: table for table in cdm.TABLES}
-_NAMED = re.compile(f"({'|'.join(sorted(_NAMES, reverse=True))})(?![a-z])(.*)")
+_UNREAD_TABLES = (
+    "concept_class",
+    "concept_metadata",
+    "concept_recommended",
+    "concept_relationship",
+    "concept_synonym",
+)
+"""The standard tables whose names begin with that of one which is read."""
+_NAMED = re.compile(f"({'|'.join(sorted({*_NAMES, *_UNREAD_TABLES}, reverse=True))})(?![a-z])(.*)")
 _NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  # macOS names a copy "x 2"
 _ARCHIVES = {"zip", "7z", "bz2", "xz", "zst", "lz4", "gz", "tar", "tgz"}
 _OTHER_FORMATS = {"xls", "xlsx", "sas7bdat", "xpt", "dta", "sav", "rds", "feather", "orc", "avro"}
@@ -43,7 +57,8 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
     """By the table's name. A table that is not read is not listed."""
     named: dict[str, dict[Path, str]] = {}
     for path in sorted(folder.iterdir()):
-        if found := _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower()):
+        found = _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower())
+        if found and found[1] in _NAMES and not _is_a_note(found[1], path):
             named.setdefault(found[1], {})[path] = found[2]
     tables = {name: files for name, endings in named.items() if (files := _files(folder, name, endings))}
     for table in (cdm.PERSON, cdm.PERIOD):
@@ -64,7 +79,7 @@ def strays(folder: Path, tables: dict[str, list[Path]]) -> list[Stray]:
             shown = glimpses.tables_shown(version := stamp(file))
             if shown is None:
                 shown = frozenset([named[1]] if named and _SUFFIX.search(file.name) else ())
-            for name in sorted(each for each in shown if "person" in _NAMES[each].fields):
+            for name in sorted(each for each in shown & _NAMES.keys() if "person" in _NAMES[each].fields):
                 found.append(Stray(name, version, top, is_plain and named is not None and named[1] == name))
     return found
 
@@ -135,6 +150,11 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
     return files
 
 
+def _is_a_note(name: str, path: Path) -> bool:
+    """Whether it is a `.txt` file that only shares the table's name."""
+    return path.suffix.lower() == ".txt" and not _may_hide(name, path)
+
+
 def _is_marked_old(ending: str) -> bool:
     """Not so `_old_town`, nor `_new`, which may hold further records."""
     rest = folders.COPY_MARK.sub("", ending)
@@ -181,4 +201,5 @@ def misplaced(name: str, path: Path) -> Unreadable:
 @lru_cache(maxsize=2 * len(_NAMES))
 def _check(folder: Path, places: tuple[Stamp, ...], files: tuple[Stamp, ...]) -> None:
     """It reads the end of every file, and a site asks every few seconds."""
-    folders.check(folder, [Path(file.path) for file in files], (*PARQUET_SUFFIXES, *TEXT_SUFFIXES))
+    suffixes = (*PARQUET_SUFFIXES, *TEXT_SUFFIXES, *MAYBE_TEXT_SUFFIXES)
+    folders.check(folder, [Path(file.path) for file in files], suffixes)

@@ -23,7 +23,7 @@ _NEEDED = {
     table.name: needed
     for table in cdm.TABLES
     if (needed := {field.column for field in table.fields.values() if not field.is_optional})
-}
+} | {cdm.CONCEPT.name: {"concept_id", "concept_name", "domain_id"}}  # most tables have some `concept_id`
 
 
 @lru_cache(maxsize=1 << 14)

@@ -15,6 +15,7 @@ from fedeffect.data.sources.texts import as_text, count_rounded, without_zero_de
 from fedeffect.study.table import fold
 
 UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
+_GROUPED = r"^[-+]?[1-9]\d?\d?([{}]\d\d\d)+"
 MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
 
 
@@ -30,7 +31,7 @@ def blanked(cells: Any, blanks: Iterable[str]) -> Any:
     return pc.if_else(pc.is_in(as_text(cells), pa.array(["", *map(fold, blanks)])), None, cells)
 
 
-def as_numbers(cells: Any, decimal: str) -> Any:
+def as_numbers(cells: Any, decimal: str | None) -> Any:
     """Text must be folded. True and false are 1 and 0."""
     if not is_string(cells.type):
         return cells.cast(pa.float64(), safe=False)
@@ -42,9 +43,20 @@ def as_numbers(cells: Any, decimal: str) -> Any:
         return digits.cast(pa.float64())
 
 
-def with_points(texts: Any, decimal: str) -> Any:
-    """Turns decimal commas into points. A point may then mark thousands, so it is made unreadable."""
-    return texts if decimal == "." else pc.replace_substring(pc.replace_substring(texts, ".", "'"), ",", ".")
+def with_points(texts: Any, decimal: str | None) -> Any:
+    """Numbers as Arrow reads them. The other mark is dropped where it separates thousands, and is unreadable
+    anywhere else."""
+    if decimal is None:
+        return texts
+    other = "," if decimal == "." else "."
+    is_grouped = pc.match_substring_regex(texts, rf"{_GROUPED.format(other)}([{decimal}]\d+)?$")
+    texts = pc.if_else(is_grouped, *(pc.replace_substring(texts, other, each) for each in ("", "'")))
+    return pc.replace_substring(texts, decimal, ".")
+
+
+def may_be_thousands(texts: Any, mark: str) -> Any:
+    """Marks the cells such as 1.250, which are a number with either decimal mark."""
+    return pc.match_substring_regex(texts, f"{_GROUPED.format(mark)}$")
 
 
 def as_ids(cells: Any) -> Any:

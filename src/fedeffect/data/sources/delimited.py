@@ -19,6 +19,8 @@ from fedeffect.data.sources.files import check_tail
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.study.table import fold
 
+SEPARATOR = b"separator"
+"""The key under which the schema of a file's first batch names it."""
 _SEPARATORS = ",;\t|"
 _MOST_ZEROS = 4096  # at the file's end: a fixed-width export may pad its last cell with them
 _LONGEST_CELL = 1 << 30
@@ -92,7 +94,8 @@ def read_cells(
                 "Close it or remove it."
             )
 
-    yield pa.record_batch([pa.array([], pa.string())] * len(header), names=header)
+    empty = [pa.array([], pa.string())] * len(header)
+    yield pa.record_batch(empty, names=header, metadata={SEPARATOR: separator})
     if len(lines) == skipped == 1:
         return
     rows, totals, ends_in_total, has_line_breaks = skipped, 0, False, False

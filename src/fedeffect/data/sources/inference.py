@@ -10,11 +10,12 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes
-from fedeffect.data.sources.cells import as_numbers, with_points
+from fedeffect.data.sources.cells import as_numbers, may_be_thousands, with_points
 
 _NUMBER = r"^([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|[-+]?inf(inity)?|true|false)$"
 _FORMATTED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
 """A number with thousands separators, a currency sign, a percent sign or the like."""
+_BOUND = r"^[<>]=? ?[-+]?\d+([.,]\d+)?$"
 _WITH_UNIT = r"^[-<> ]*\d+(\.\d+ ?|[ ])[\pL°][\pL\pN/^.%]*$"
 _PADDED, _LETTERED = r"^0\d", r"^[a-z]\d"
 _TITRE = r"1:\d+"  # which looks like a time
@@ -42,7 +43,7 @@ def _note_some(distinct: set[str], cells: Any) -> None:
 class TypeTally:
     """What one column's folded cells have looked like so far."""
 
-    decimal: str
+    decimal: str | None
     date_order: str | None
     typed: bool
     """The source itself calls the column text, so its numerals are codes. It may still hold dates."""
@@ -50,10 +51,15 @@ class TypeTally:
     """The settings say that it is a measurement, so leading zeros do not make codes of it."""
     numbers: int = 0
     formatted: int = 0
+    bounds: int = 0
+    """Those of the `formatted` that are like >50: the end of a measurement's range, or one of a few bands."""
     words: int = 0
     dates: int = 0
     unread_dates: bool = False
     coded: bool = False
+    has_points: bool = False
+    has_decimal_points: bool = False
+    """Whether some point cannot be a separator of thousands, as in 1.25 or 0.125."""
     distinct_numbers: set[str] = field(default_factory=set)
     distinct_quantities: set[str] = field(default_factory=set)
     distinct_words: set[str] = field(default_factory=set)
@@ -90,6 +96,7 @@ class TypeTally:
             others = pc.and_not(others, dated)
             formatted = _rows(pc.and_(others, pc.match_substring_regex(cells, _FORMATTED_NUMBER)), counts)
             self.formatted += formatted
+            self.bounds += _rows(pc.match_substring_regex(cells, _BOUND), counts) if formatted else 0
             self.words += _rows(others, counts) - formatted
             _note_some(self.distinct_words, cells.filter(others))
             self.coded |= self.typed and _any(cells, _LETTERED)
@@ -107,8 +114,12 @@ class TypeTally:
     def _note_numerals(self, numerals: Any) -> None:
         if not self.scaled and pc.starts_with(numerals, "0").true_count:
             self.coded |= _any(numerals, _PADDED)
+        if not (self.decimal or self.has_decimal_points):
+            pointed = numerals.filter(pc.match_substring(numerals, "."))
+            self.has_points |= bool(len(pointed))
+            self.has_decimal_points = bool(may_be_thousands(pointed, ".").false_count)
         if self.typed:  # whole numbers may be codes, but fractions are a measurement
-            numerals = numerals.filter(pc.match_substring(numerals, self.decimal))
+            numerals = numerals.filter(pc.match_substring(numerals, self.decimal or "."))
         _note_some(self.distinct_numbers, numerals)
 
     @property
@@ -129,10 +140,12 @@ class TypeTally:
             if many_numbers and not self.coded:
                 return "holds numbers that are saved as text. Save them as numbers, or list it under `text`"
             return None
+        if self.formatted == self.bounds and len(self.distinct_numbers | self.distinct_words) <= _MOST_CODES:
+            return None
         if self.formatted and not self.words:
             return (
-                'has numbers written with commas, spaces or signs. Set `decimal = ","` for decimal commas, '
-                "write plain numbers, or list it under `text`"
+                'has numbers written with commas, spaces or signs. Set `decimal` to "," or ".", write plain '
+                "numbers, or list it under `text`"
             )
         if (self.words or self.dates) and (many_numbers or self.formatted > self.words):
             return (

@@ -32,6 +32,7 @@ AS_IDENTIFIER = "\0"
 may, it is also read as ordinary values, under its plain name."""
 
 _CODE = r"-?\d+(\.\d+)?(e[-+]?\d{1,2})?"
+_NO_DECIMAL_MARK = 'has numbers whose points may mark decimals or thousands. Set `decimal` to "." or ","'
 _NEAR = 0.8  # a judgement: a misspelling, and no chance likeness
 
 T = TypeVar("T")
@@ -63,6 +64,7 @@ class MappedSource:
         self._scale = {fold(name): factor for name, factor in source.scale.items()}
         self._tallies: dict[str, TypeTally] = {}
         self._converted: set[str] = set()
+        self._may_have_decimal_commas = False
         self._untyped: set[str] = set()
         self._times = {fold(name): held for name, held in source.times.items()}
         self._clocks: dict[str, zone_evidence.Tally] = {}
@@ -85,6 +87,7 @@ class MappedSource:
         result = consume(self._parts(keep_blank_rows))
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
         worded = {name for name, tally in self._tallies.items() if tally.is_text}
+        self.problems = dict.fromkeys(self._of_unknown_decimal_mark(), _NO_DECIMAL_MARK) | self.problems
         clocks = {name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)}
         self._findings = {name: zone_evidence.weigh(each) for name, each in clocks.items()}
         readings = {name: each.reading for name, each in self._findings.items()}
@@ -94,6 +97,14 @@ class MappedSource:
             self._text |= worded
             return consume(self._parts(keep_blank_rows))
         return result
+
+    def _of_unknown_decimal_mark(self) -> list[str]:
+        """The columns of numbers such as 1.250, if no number in the file shows what its points mean."""
+        numbers = {name: tally for name, tally in self._tallies.items() if not tally.is_text}
+        is_clear = not self._may_have_decimal_commas or any(
+            each.has_decimal_points for each in numbers.values()
+        )
+        return [] if is_clear else [name for name, tally in numbers.items() if tally.has_points]
 
     def origins(self) -> dict[str, Origin]:
         """Once the table has been read."""
@@ -108,6 +119,7 @@ class MappedSource:
         header, self._tallies = None, {}
         sign = partial(setattr, self, "signature")
         for part in read_parts(self._source, keep_blank_rows, sign, self._expected):
+            self._may_have_decimal_commas |= part.may_have_decimal_commas
             if part.names != header:
                 header, earlier, positions = part.names, positions, self._positions(part.names)
                 if earlier and (differing := earlier.keys() ^ positions.keys()):

@@ -59,7 +59,7 @@ _SET_UP = (
     "SELECT set_config('client_encoding', CASE current_setting('server_encoding') "
     "WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END, true)",
 )
-_LOCKED, _TOO_WIDE = "55P03", "54011"
+_LOCKED, _TOO_WIDE, _CONFLICT = "55P03", "54011", "40001"
 _MOST_COLUMNS = 1663  # PostgreSQL gives 1,664, and the hash takes one
 _QUOTE_NO_ROW = ("08", "0A", "25", "28", "3D", "3F", "42", "53", "55", "57")
 """The classes of SQLSTATE that concern the connection, the query's text or the server's state."""
@@ -198,6 +198,16 @@ def _failure(error: Exception) -> TableError:
     state = getattr(error, "sqlstate", None) or ""
     if state == _LOCKED or "lock timeout" in str(error):
         return TableLocked("The PostgreSQL query is waiting for a lock that another user holds.")
+    if state == _CONFLICT or "conflict with recovery" in str(error):
+        return TableError(
+            "The PostgreSQL standby cancelled the query to apply its primary's changes. Read from the "
+            "primary, or raise the standby's `max_standby_streaming_delay`."
+        )
+    if "idle-in-transaction timeout" in str(error):
+        return TableError(
+            "The PostgreSQL server ended the session while the site was working on the rows. Set "
+            "`idle_in_transaction_session_timeout` to 0 for the site's role."
+        )
     if state == _TOO_WIDE:
         return TableError(
             f"A PostgreSQL query may have {_MOST_COLUMNS:,} columns at most. Select fewer, or save the "

@@ -49,6 +49,10 @@ class RowRange(Protocol):
     def untyped(self) -> Collection[str]:
         """The columns that come as text only because their source has no types."""
 
+    @property
+    def may_have_decimal_commas(self) -> bool:
+        """Whether it begins a text file whose cells are not separated by commas."""
+
     def column(self, position: int) -> Iterator[Any]:
         """One column, in consecutive pieces. Each of several threads may read one."""
 
@@ -126,6 +130,9 @@ class _Batches:
         self._batches = batches
         self.names: list[str] = batches[0].schema.names
         self.untyped = set() if typed else set(self.names)
+        self.may_have_decimal_commas = (batches[0].schema.metadata or {}).get(
+            delimited.SEPARATOR, b","
+        ) != b","
 
     def column(self, position: int) -> Iterator[Any]:
         for _, alike in itertools.groupby(
@@ -172,6 +179,7 @@ class _ParquetFile:
             self._decoded_chunks.setdefault(chunk.path_in_schema, []).append(chunk)
         self.names: list[str] = [*schema.names, *self._constants]
         self.untyped = self._constants.keys()
+        self.may_have_decimal_commas = False
 
     def column(self, position: int) -> Iterator[Any]:
         name, rows = self.names[position], self._metadata.num_rows

@@ -3,7 +3,7 @@
 import os
 import re
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -87,6 +87,17 @@ def find_sources(folder: Path) -> dict[str, Source]:
     return {name: _declared(source, dictionary) for name, source in sorted(sources.items())}
 
 
+def passed_over(folder: Path, sources: Mapping[str, Source]) -> list[Path]:
+    """The folders and broken links that hold no table. One may be a hospital's disk that is not mounted."""
+    tables = [Path(source.path).resolve() for source in sources.values() if source.path]
+    return [
+        path
+        for path in sorted(folder.iterdir())
+        if not (path.is_file() or path.name.startswith(_HIDDEN) or _is_home(path))
+        and not any(table.is_relative_to(path.resolve()) for table in tables)
+    ]
+
+
 def _declared(source: Source, dictionary: Dictionary) -> Source:
     """With what the dictionary says of how to read a table. The site's own settings come first."""
     identifier = source.identifier or dictionary.identifier
@@ -107,8 +118,15 @@ def _name(path: Path) -> str | None:
             return path.name[: -len(suffix)]
     if path.is_file():
         return path.stem if _holds_rows(path) else None
-    has_tables = any(_is_parquet(file) or file.name.lower().endswith(_READ) for file in _within(path))
+    if _is_home(path):
+        return None
+    has_tables = is_omop(path) or any(_is_parquet(file) or _name(file) for file in _within(path))
     return path.name if has_tables else None
+
+
+def _is_home(path: Path) -> bool:
+    """Whether it is the folder of a network or of one of its members."""
+    return (path / "network.toml").exists() or (path / "authority" / "network.toml").exists()
 
 
 def _holds_rows(file: Path) -> bool:

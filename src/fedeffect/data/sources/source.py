@@ -12,6 +12,8 @@ from msgspec import Struct, field
 from fedeffect.study.table import USUAL_BLANKS
 
 TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
+MAYBE_TEXT_SUFFIXES = (".txt", ".txt.gz")
+"""Notes have these too, so such a file is a table only if the settings or its own name say so."""
 PARQUET_SUFFIXES = (".parquet", ".pq")
 STATISTICAL_SUFFIXES = (".sas7bdat", ".xpt", ".dta")
 
@@ -86,7 +88,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
 
     encoding: str = "utf-8"
     separator: str | None = None
-    decimal: str = "."
+    decimal: str | None = None
+    """The decimal mark. The other then separates thousands. With none, a point is read where it is clear."""
     date_order: Literal["dmy", "mdy"] | None = None
     skip_lines: int | None = None
     missing: tuple[str, ...] = USUAL_BLANKS
@@ -118,14 +121,14 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
                 ZoneInfo(self.time_zone)
             except (KeyError, ValueError, OSError):
                 raise ValueError('`time_zone` must name a zone, such as "Asia/Tokyo" or "UTC"') from None
-        if self.decimal not in (".", ","):
+        if self.decimal not in (None, ".", ","):
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:
             raise ValueError("`separator` must be one ASCII character")
 
 
 def is_text(file: Path) -> bool:
-    return file.name.lower().endswith(TEXT_SUFFIXES)
+    return file.name.lower().endswith((*TEXT_SUFFIXES, *MAYBE_TEXT_SUFFIXES))
 
 
 def optional(module: str, extra: str) -> ModuleType:
