@@ -1061,4 +1061,8 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [short-courses-replan-for-ever](short-courses-replan-for-ever.md) | `short_courses_replan_for_ever` |
 | [start-noted-in-another-history](start-noted-in-another-history.md) | A count from an old disk could be written to the true ledger |
 | [stays-with-no-end](stays-with-no-end.md) | `stays_with_no_end` (W78) |
+| [concept-relationship-stops-site](concept-relationship-stops-site.md) | `concept_relationship_stops_site` |
+| [folder-of-text-files-is-no-site](folder-of-text-files-is-no-site.md) | `folder_of_text_files_is_no_site` |
+| [four-mismatches-with-libraries](four-mismatches-with-libraries.md) | Wide decimals, brackets in a folder's name, two errors of PostgreSQL, and `tzdata` |
+| [three-bands-refused](three-bands-refused.md) | `three_bands_refused` |
 | [thousands-points-read-as-decimals](thousands-points-read-as-decimals.md) | `thousands_points_read_as_decimals` (W80) |

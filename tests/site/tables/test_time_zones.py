@@ -1,5 +1,11 @@
 """Times that were saved in UTC give the table that the hospital's own clock gives."""
 
+import os
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
 import pandas as pd
 import pytest
 
@@ -81,3 +87,10 @@ def test_eastern_midnights_are_whole_days_apart_beside_an_unused_time(tmp_path):
     )
     table = saved(tmp_path, {"came": came, "dosed": dosed, "exported": pd.Timestamp("2026-03-04 09:12Z")})
     assert waits(table, 3) == len(ROWS)
+
+
+def test_a_time_zone_needs_none_on_the_system():
+    project = tomllib.loads((Path(__file__).parents[3] / "pyproject.toml").read_text())["project"]
+    assert any(each.startswith("tzdata") for each in project["dependencies"])
+    code = f"from fedeffect.data.sources.source import Source; Source(time_zone='{ZONE}')"
+    subprocess.run([sys.executable, "-c", code], env=os.environ | {"PYTHONTZPATH": ""}, check=True)
