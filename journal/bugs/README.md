@@ -1066,3 +1066,5 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [four-mismatches-with-libraries](four-mismatches-with-libraries.md) | Wide decimals, brackets in a folder's name, two errors of PostgreSQL, and `tzdata` |
 | [three-bands-refused](three-bands-refused.md) | `three_bands_refused` |
 | [thousands-points-read-as-decimals](thousands-points-read-as-decimals.md) | `thousands_points_read_as_decimals` (W80) |
+| [second-census-lost-the-models](second-census-lost-the-models.md) | A Census that was repeated at every site lost the models |
+| [eased-check-of-what-sums-tell](eased-check-of-what-sums-tell.md) | The check of what the sums tell had stopped drawing noise |

@@ -40,3 +40,12 @@ def test_its_census_asks_everyone_only_if_the_largest_sites_lack_a_subgroup(subg
     estimate = world.run(BINARY | {"subgroups": {"some": subgroup}}, mapper=noting).estimate
     assert asked == counted
     assert abs(estimate.rows - 14_000) < 20 and estimate.subgroups["some"].rows > 380
+
+
+def test_a_census_that_is_repeated_at_every_site_still_counts_the_odds(monkeypatch):
+    """The case many_sites_small_subgroup_fails."""
+    monkeypatch.setattr(pooled, "_MANY_SITES", 2)
+    world, rng = hospitals(1, [6000, 500, 500]), np.random.default_rng(0)
+    for site in world.columns.values():
+        site["treated"] = rng.random(len(site["age"])) < np.where(site["diabetes"], 0.97, 0.2)
+    assert world.run(BINARY | {"subgroups": {"old": "age > 80"}}).estimate.subgroups["old"].estimate

@@ -37,6 +37,12 @@ def test_a_null_control_stays_null_where_overlap_is_poor():
     )
     assert abs(estimate.negative_controls["sprain"].estimate) < 0.02
     assert width(estimate.negative_controls["sprain"]) < 0.05
+    assert errors(estimate.negative_controls["sprain"], 0) < 2
+
+
+def test_a_hazard_ratio_that_leaves_out_many_patients_says_so():
+    rng, columns = cohort(1, steepness=5.0)
+    estimate = followed(columns, rng.exponential(3000, ROWS), np.full(ROWS, 400), 365)
     assert any("rest on the weights alone" in warning for warning in estimate.warnings)
 
 

@@ -149,7 +149,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     header = bounded
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
-        return Step("census", replace(header, groups=()).request(), memo=step.memo)
+        return Step("census", with_header(step.request, replace(header, groups=())), memo=step.memo)
     plan = replace(plan, has_many_sites=len(memory.sizes) > _MANY_SITES)
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))

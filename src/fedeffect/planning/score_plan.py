@@ -15,7 +15,7 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.subgroup_models import model_sets
 from fedeffect.messages.request import Header
 from fedeffect.messages.score import census
-from fedeffect.messages.score.odds import may_be_uneven
+from fedeffect.messages.score.odds import COHORT, WITHIN_SITES, may_be_uneven
 from fedeffect.messages.score.plan import (
     FINE_EDGES,
     LEAST_UNEXPLAINED,
@@ -35,7 +35,6 @@ from fedeffect.planning.course_plan import course_plan, exposure_of, other_endin
 from fedeffect.planning.frequent_patients import row_counts
 from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.patient_scale import patient_scales
-from fedeffect.planning.uneven_weights import with_room_for_weights
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes, untimed
@@ -125,7 +124,7 @@ def score_plan(
     if plan.has_frequent_patients:  # the rehearsal finds what room they need, beyond that of a usual patient
         plan = replace(plan, rows_each=tidy([counted_each])[0])
     if may_be_uneven(question, models):
-        plan = with_room_for_weights(plan, models, counted.surely("odds"))
+        plan = _with_odds(plan, counted)
     return replace(header, encoding=encoding), _with_course(plan, counted) if question.follow_up else plan
 
 
@@ -152,6 +151,15 @@ class Counted:
     def surely(self, name: str) -> Floats:
         sums = self.sums(name)
         return np.where(sums > _SURE * np.sqrt(self.variances(name)), sums, 0.0)
+
+
+def _with_odds(plan: ScorePlan, counted: Counted) -> ScorePlan:
+    counts = [tuple(map(round, row)) for row in counted.surely("odds").tolist()]
+    populations = (
+        replace(each, odds=counts[COHORT if each.subgroup is None else COHORT + 1 + each.subgroup])
+        for each in plan.populations
+    )
+    return replace(plan, populations=tuple(populations), odds_within_sites=counts[WITHIN_SITES])
 
 
 def _has_uncounted_rows(counted: Counted, stated_rows: float) -> bool:

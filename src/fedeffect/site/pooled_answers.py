@@ -118,7 +118,8 @@ def answer(
             models = _site_models(request, cohort)
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
         if odds_parts(request):
-            further["odds"] = odds_counts(cohort, SharedModels.of(request), _site_models(request, cohort))
+            shared, models = SharedModels.of(request), _site_models(request, cohort)
+            further["odds"] = odds_counts(cohort, shared, models, encoded.census.rows)
         kind = header.question.outcome_type
         sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
         return Draft(Message(), sums=sums, further_noise=_for_sharing(header))

@@ -128,6 +128,12 @@ def test_a_site_that_does_not_seal_adds_noise_until_no_fact_costs_more_than_mu_s
     assert (louder > 1.2 * usual).all()
 
 
+@cache
+def draws_of(layout):
+    normal = np.random.default_rng(0).standard_normal
+    return np.array([layout.draws(normal, layout.size) for _ in range(6000)])
+
+
 def told(kind, columns, only=None):
     """The squared distance, in deviations of the noise, between these rows' summary and the usual one.
 
@@ -146,8 +152,7 @@ def told(kind, columns, only=None):
             if name in ("propensities", "equipoise", "tails") or (only and name not in only):
                 moved[place] = 0
         steps = moved / layout.noise_steps
-        loadings, sources = layout._common
-        spread = steps**2 @ (1 - loadings**2) + np.sum(np.bincount(sources, steps * loadings) ** 2)
+        spread = np.var(draws_of(layout) @ steps)
         squares += (steps @ steps) ** 2 / spread if spread else 0.0
     return squares
 

@@ -55,6 +55,10 @@ def scale_of(term: Term) -> float:
     return (REACH // CODE_UNIT) ** wide_atoms(term) / gain(term)
 
 
+def held_propensity(propensity: Floats, treated_share: float) -> Floats:
+    return propensity.clip(_LEAST_CHANCE * treated_share, 1 - _LEAST_CHANCE * (1 - treated_share))
+
+
 @dataclass(frozen=True, eq=False)
 class SharedModels:
     """All that a site needs to fit itself, even if it missed every round."""
@@ -123,8 +127,7 @@ class SharedModels:
 
     def held(self, propensity: Floats) -> Floats:
         """That on which a weight is built."""
-        share = self.treated_share
-        return propensity.clip(_LEAST_CHANCE * share, 1 - _LEAST_CHANCE * (1 - share))
+        return held_propensity(propensity, self.treated_share)
 
     def allowed(self, terms: Sequence[Term]) -> NDArray[np.bool_]:
         """(models, terms): only a model by arm may depend on the arm."""

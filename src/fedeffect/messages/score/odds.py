@@ -4,18 +4,20 @@ import math
 
 import numpy as np
 
-from fedeffect.exact.maths import floats, total
+from fedeffect.exact.maths import exp, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.census import NOISE
+from fedeffect.messages.score.design_effects import DOUBLINGS
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
 from fedeffect.study.model import Question
 
-DOUBLINGS = np.arange(-10, 11)
-"""Of the network's odds. A patient is shared between the two that are on either side of her own."""
+WITHIN_SITES, COHORT = range(2)
+"""The first rows of the part "odds": over each site's own odds, and over the network's. Subgroups follow."""
+_STEEPEST = 5.0  # log odds, beyond which a weight is held
 _EVEN = 2.0
 """With a lesser variance of the log odds, the limits for even weights take too little to matter."""
 
@@ -24,15 +26,17 @@ def may_be_uneven(question: Question, models: SharedModels) -> bool:
     """Whether the covariates or the sites sway treatment enough for the weights to be worth counting."""
     if question.proxies:  # whose weights come from a bridge
         return False
-    by_terms = total((np.square(models.coefficients[TREATMENT]) * models.mean_squares)[FIRST_LINE:])
+    # A gentle slope adds its square. A steep one in a rare flag adds far more, as it does to the weights.
+    slopes = exp(models.coefficients[TREATMENT].clip(-_STEEPEST, _STEEPEST))
+    by_terms = total(((slopes + 1 / slopes - 2) * models.mean_squares)[FIRST_LINE:])
     return bool(by_terms + models.own_variances[TREATMENT, INTERCEPT] > _EVEN)
 
 
 def odds_parts(request: Message) -> tuple[Part, ...]:
-    """Those of a Census request. The rows are the cohort's, and then each subgroup's."""
+    """Those of a Census request."""
     question = header_of(request).question
     if not (request.arrays and may_be_uneven(question, SharedModels.of(request))):
         return ()
     subgroups = len(question.subgroups)
-    noise = NOISE * floats([1.0, *[math.sqrt(subgroups)] * subgroups])
+    noise = NOISE * floats([1.0, 1.0, *[math.sqrt(subgroups)] * subgroups])
     return (part("odds", noise[:, None] * np.ones(len(DOUBLINGS))),)

@@ -16,6 +16,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, exp, floats, total
+from fedeffect.messages.score.design_effects import OddsCounts, design_effects
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.study.model import Estimand, OutcomeType
 from fedeffect.support.caching import cached_property
@@ -67,9 +68,6 @@ class Swing(IntEnum):
     WEIGHTS, MEANS, RATES, ENDINGS, ROWS, EFFECTS, PULL = range(7)
 
 
-_AtLeastOne = Annotated[float, Meta(ge=1)]
-
-
 class Repeats(Struct, frozen=True):
     """How patients differ in their number of rows."""
 
@@ -99,8 +97,8 @@ class PopulationPlan(Struct, frozen=True):
     """The number of that set of models, unless it is 0."""
     is_barred: bool | UnsetType = UNSET
     """Whether those models leave it out since it decides the treatment. It then has no effect."""
-    design_effects: tuple[_AtLeastOne, _AtLeastOne] | UnsetType = UNSET
-    """Kish's, of each arm's weights, if they are too uneven for the limits of even ones."""
+    odds: OddsCounts | UnsetType = UNSET
+    """Its patients by their odds of treatment, if the Census counted them."""
 
 
 class OutcomePlan(Struct, frozen=True):
@@ -161,6 +159,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     trim: tuple[float, float] | None = None
     untimed: int = 0
     """How many secondary outcomes take the main outcome's time."""
+    odds_within_sites: OddsCounts | UnsetType = UNSET
+    """The cohort's `odds`, each taken over those of the patient's own site."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
@@ -181,7 +181,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
 
     def for_site(self, rows: tuple[float, float]) -> "ScorePlan":
         """The plan of a site's own effect, given its noisy rows in each arm."""
-        population = PopulationPlan(rows, self.populations[0].estimand)
+        population = PopulationPlan(rows, self.populations[0].estimand, odds=self.odds_within_sites)
         cuts = self.cuts[:1] if self.cuts else UNSET
         repeats = self.repeats and replace(self.repeats, effects=UNSET, swings=UNSET)
         alone = replace(
@@ -484,11 +484,22 @@ class Measure:
     def score_furthest(self) -> Floats:
         return FURTHEST * self.score_noise
 
+    @cached_property
+    def design_effects(self) -> Floats:
+        """Kish's, for an arm whose weights are too uneven for the limits of even ones, and otherwise 1."""
+        if not self.whom.odds:
+            return np.ones(2)
+        even = self.if_even
+        limits = FURTHEST * even._even_noise(self.what.reach, self.unexplained) / even.usual_weight
+        cohort = self.plan.populations[0].rows
+        return design_effects(self.whom.odds, cohort, self.whom.estimand, self.patients, limits)
+
     def _noise_for(self, reach: float, relative_error: Floats | float) -> Floats:
+        return self._even_noise(reach, relative_error * np.sqrt(self.design_effects))
+
+    def _even_noise(self, reach: float, relative_error: Floats | float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
-        if self.outcome == 0 and self.whom.design_effects:  # the others allow for whom they leave out
-            sampling *= np.sqrt(self.whom.design_effects)
         least *= self.plan.rows_hidden / self.plan.rows_each
         return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
 
