@@ -126,9 +126,11 @@ def patient(database, person, document):
     history, seen = set(), []
     for record in records:
         table, concept, day = record[:3]
-        is_covariate = table not in ("visit_occurrence", "observation") and concept != 0
+        is_covariate = concept != 0
+        if "covariate_days" not in design and day == day0:
+            is_covariate &= table not in ("drug_exposure", "procedure_occurrence", "device_exposure")
         is_in_sight = observed >= {*range(day, day0)}
-        for window, (first, last) in enumerate(design.get("covariate_days", [[-365, -1], [-30, -1]])):
+        for window, (first, last) in enumerate(design.get("covariate_days", [[-365, -1], [-30, -1], [0, 0]])):
             if (
                 is_covariate
                 and is_in_sight

@@ -21,7 +21,7 @@ from fedeffect.study.parse import parse_study
 
 NSAID, TARGET, TARGET_PILL, COMPARATOR, COMPARATOR_PILL, ASPIRIN = 10, 11, 12, 13, 14, 15
 DISEASE, BLEED, GUT_BLEED, ULCER, NAIL, HIV, AIDS, DIABETES = 20, 21, 22, 23, 24, 25, 26, 27
-CREATININE, SCAN, ADMISSION, SMOKER = 30, 40, 50, 60
+CREATININE, SCAN, ADMISSION, SMOKER, STENT = 30, 40, 50, 60, 80
 POSITIVE, NEGATIVE = 70, 71
 MG_DL, UMOL_L = 8840, 8749
 FEMALE, MALE = 8532, 8507
@@ -35,7 +35,15 @@ PARENTS = {
     AIDS: HIV,
 }
 CONCEPTS = (NSAID, DISEASE, *PARENTS, CREATININE, SCAN, ADMISSION, SMOKER)
-DOMAINS = {1: "Drug", 2: "Condition", 3: "Measurement", 4: "Procedure", 5: "Visit", 6: "Observation"}
+DOMAINS = {
+    1: "Drug",
+    2: "Condition",
+    3: "Measurement",
+    4: "Procedure",
+    5: "Visit",
+    6: "Observation",
+    8: "Device",
+}
 COLUMNS = {
     "person": "person_id gender_concept_id year_of_birth",
     "observation_period": "person_id observation_period_start_date observation_period_end_date",
@@ -47,11 +55,12 @@ COLUMNS = {
     "procedure_occurrence": "person_id procedure_concept_id procedure_date",
     "visit_occurrence": "person_id visit_concept_id visit_start_date visit_end_date",
     "observation": "person_id observation_concept_id observation_date",
+    "device_exposure": "person_id device_concept_id device_exposure_start_date",
     "concept": "concept_id concept_name domain_id standard_concept",
     "concept_ancestor": "ancestor_concept_id descendant_concept_id",
     "vocabulary": "vocabulary_id vocabulary_version",
 }
-TABLES = dict(zip(DOMAINS, list(COLUMNS)[3:9], strict=True))
+TABLES = dict(zip(DOMAINS, list(COLUMNS)[3:10], strict=True))
 STUDY = {
     "outcome": "bleed",
     "concepts": {"target": [TARGET], "comparator": [COMPARATOR], "bleed": [BLEED], "ulcer": [ULCER]},

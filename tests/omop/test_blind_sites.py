@@ -68,7 +68,7 @@ def test_a_site_that_does_not_record_a_secondary_outcome_is_left_out_of_that_alo
     ("changes", "unseen"),
     [
         ({"access": Access(barred=(cdm.DIABETES,))}, "concepts that its policy bars"),
-        ({"access": Access(domains=("condition", "drug"))}, "measurement records"),
+        ({"access": Access(domains=("condition", "drug", "visit"))}, "measurement records"),
         ({"absent": ["measurement"]}, "measurement records"),
     ],
 )

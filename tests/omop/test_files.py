@@ -121,7 +121,8 @@ def test_barred_concepts_and_other_domains_leave_no_trace(tmp_path, database):
     table = compiled(database, tmp_path, cdm.study(concepts=sets), access)
     assert {name for name, each in table.manifest.problems.items() if each.is_denied} == {*sets}
     assert table.kinds.keys().isdisjoint(sets)
-    assert (len(table.history.concepts), table.measurements()) == (0, {})
+    assert {*table.history.concepts} == {cdm.BLEED, cdm.DISEASE}  # of the first patient's day 0
+    assert not table.measurements() and all(not cdm.history_of(table, person) for person in range(1, 30))
 
 
 def test_the_engine_opens_only_its_own_folders_and_cannot_be_reconfigured(tmp_path):

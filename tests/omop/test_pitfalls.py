@@ -152,9 +152,9 @@ def test_the_earliest_death_ends_follow_up_and_doubles_nobody(tmp_path):
     assert values(table, 2, "prior_observation") == (0,)
 
 
-def test_day_0_and_the_arms_are_not_covariates(tmp_path):
+def test_the_arms_are_not_covariates_and_day_0_is_a_window_of_its_own(tmp_path):
     database = Database().patient(1, (TARGET_PILL, 0), (ULCER, 0), (ASPIRIN, -31), (ULCER, -366))
-    assert history_of(compiled(database, tmp_path), 1) == {(ASPIRIN, 0), (NSAID, 0)}
+    assert history_of(compiled(database, tmp_path), 1) == {(ASPIRIN, 0), (NSAID, 0), (ULCER, 2), (DISEASE, 2)}
     table = compiled(database, tmp_path, study(new_users={"covariate_days": [[0, 0]]}))
     assert history_of(table, 1) == {(ULCER, 0), (DISEASE, 0)}
 

@@ -30,6 +30,9 @@ COUNT_UNIT = 2.0**-8
 COUNT_NOISE = 3.0
 """In patients. journal/summary-format.md gives the reason."""
 
+_LEAST_STEPS = 1.8
+"""The noise on a sealed total, however little a policy asks for: each of ten seeds adds half a step."""
+
 
 class TooLarge(ValueError):
     """A sum that its part's unit cannot hold."""
@@ -190,7 +193,8 @@ class Layout:
         patients = self.patients(vector)
         values = vector * self.units
         deviations = self._by_entry(0.0, {part.name: part.noise for part in self.parts})
-        squares = np.square(deviations * noise_scale)
+        least = _LEAST_STEPS * self.units * (deviations * noise_scale > 0)
+        squares = np.square(np.maximum(deviations * noise_scale, least))
         sums = {}
         variances = {}
         for part in self.opened(patients, floor):

@@ -96,7 +96,7 @@ def begin(
     )
     if not header.question.is_omop:
         return _first_learning(header, memory)
-    windows = len(design_of(header.question).index.covariate_days)
+    windows = len(design_of(header.question).windows)
     return _sparse_step(header, memory, sparse.begin(_problem(header), windows, sizes))
 
 

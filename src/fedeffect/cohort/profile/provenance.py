@@ -21,7 +21,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import outcomes_of
-from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, CohortTable, Provenance
+from fedeffect.study.omop.events import DOMAINS, CohortTable, Provenance
 
 _PERCENT_STEP = 10
 
@@ -102,11 +102,9 @@ def _state_sight(
     arrays: dict[str, NDArray[Any]], model: SparseModel | None, stated: Provenance, limits: Limits
 ) -> None:
     """Whether a bar matters is told by the request's cells, so no barred record has a say in it."""
-    counts = (stated.unmapped.get(domain, (0, 0)) for domain in HISTORY_DOMAINS)
+    counts = (stated.unmapped.get(domain, (0, 0)) for domain in DOMAINS)
     mapped = [patients - unmapped for unmapped, patients in counts]
-    arrays["omop_used_domains"][:] = are_enough(mapped, limits, "domains") & np.isin(
-        HISTORY_DOMAINS, stated.domains
-    )
+    arrays["omop_used_domains"][:] = are_enough(mapped, limits, "domains") & np.isin(DOMAINS, stated.domains)
     arrays["omop_domains"][:] = [domain in stated.domains for domain in DOMAINS]
     arrays["omop_has_deaths"][:] = stated.has_deaths
     arrays["omop_has_outage"][:] = stated.has_outage
@@ -118,7 +116,7 @@ def _state_sight(
 
 def _unmapped_percent(table: CohortTable, limits: Limits) -> list[int]:
     """A patient adds at most 1 to either count, and both have noise. The share is rounded to a tenth."""
-    counts = np.array([table.provenance.unmapped.get(domain, (0, 0)) for domain in HISTORY_DOMAINS], np.int64)
+    counts = np.array([table.provenance.unmapped.get(domain, (0, 0)) for domain in DOMAINS], np.int64)
     shown = are_enough(counts[:, 0], limits, "unmapped")
     unmapped, patients = raised(counts, limits, "unmapped").T
     steps = (100 * unmapped // np.maximum(patients, 1) + _PERCENT_STEP // 2) // _PERCENT_STEP

@@ -24,7 +24,7 @@ class OmopSource(msgspec.Struct, frozen=True, kw_only=True):
     release: str | None
     vocabulary: str | None
     unmapped_percent: dict[Domain, int]
-    """Of its patients' records before day 0, to the nearest 10."""
+    """Of its patients' records in the covariates' windows, to the nearest 10."""
     differing_sets: tuple[str, ...]
     """The concept sets that resolve to other concepts than at most sites."""
     unusable_sets: tuple[str, ...]

@@ -63,7 +63,7 @@ class Gaps:
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
         if request.question.is_omop:  # a measurement that its tables lack was never made
-            unseen = unseen_history(request.question, summaries, divides)
+            unseen = unseen_history(request, summaries, divides)
             return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows)
         filled = floats([shares_of(summary.arrays["filled"]) for summary in summaries.values()])
         covariates = {}

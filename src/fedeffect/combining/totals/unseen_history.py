@@ -4,21 +4,26 @@ from collections.abc import Callable, Mapping
 
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.provenance import read_provenance
-from fedeffect.study.model import Question
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.study.omop.design import design_of
-from fedeffect.study.omop.events import HISTORY_DOMAINS
+from fedeffect.study.omop.events import CORE_DOMAINS
 
 Divides = Callable[[set[str]], float]
 """How clearly the effects of some sites differ from those of the rest, as a squared z score."""
 
 
 def unseen_history(
-    question: Question, summaries: Mapping[str, Message], divides: Divides
+    request: PooledScore, summaries: Mapping[str, Message], divides: Divides
 ) -> dict[str, tuple[str, ...]]:
-    """In words, for each site that misses anything. What no site can see sets none apart."""
+    """In words, for each site that misses anything. What no site can see sets none apart.
+
+    Nor does an optional domain, unless the other sites' records of it may sway the treatment.
+    """
+    question = request.question
+    needed = CORE_DOMAINS + (request.sparse.decisive_domains if request.sparse else ())
     sites = {site: read_provenance(question, summaries[site]) for site in sorted(summaries)}
     design = design_of(question)
-    used = [domain for domain in HISTORY_DOMAINS if any(domain in its.used_domains for its in sites.values())]
+    used = [domain for domain in needed if any(domain in its.used_domains for its in sites.values())]
     adjusted = [
         name
         for name in design.concepts

@@ -257,7 +257,11 @@ def _omop(design: str) -> list[Section]:
         _sets(
             f"{design}.excluded_covariates", "Do not adjust for", "Records that only announce a treatment."
         ),
-        Field(f"{design}.covariate_days", "Windows of history, in days"),
+        Field(
+            f"{design}.covariate_days",
+            "Windows of history, in days",
+            "If blank: the year and month before, and day 0 without its drugs, procedures and devices.",
+        ),
         _TRIM,
     )
     modifiers = Field("modifiers", "Effect modifiers", _MODIFIERS, among="baseline", has_search=True)

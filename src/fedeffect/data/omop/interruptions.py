@@ -12,7 +12,7 @@ from fedeffect.data.omop.outages import LEAST_DAYS, Outage, Witnesses, find_outa
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import HISTORY_DOMAINS, Domain
+from fedeffect.study.omop.events import Domain
 
 _FEW, _MOST = 0.1, 0.5  # of the cohort; judgements
 
@@ -39,7 +39,7 @@ def note_outages(
     after = _tables_of(design, resolved, [main, *design.censoring, *(design.arms if follows_arms else ())])
     idle = {*others, *(design.index.excluded_covariates or ())} - {main, *design.arms}
     before = _tables_of(design, resolved, design.concepts.keys() - idle) - {cdm.DEATH.name}
-    history = {cdm.EVENTS[domain].name: domain for domain in HISTORY_DOMAINS if domain in access.domains}
+    history = {cdm.EVENTS[domain].name: domain for domain in access.domains}
     of_others = {name: _tables_of(design, resolved, [name]) - after for name in others}
     left = Interruptions({name: [] for name in others}, set())
     for table in (

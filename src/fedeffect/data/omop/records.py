@@ -23,7 +23,7 @@ from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
+from fedeffect.study.omop.events import DOMAINS, Domain
 
 _BATCH_ROWS = 1 << 18
 _PATIENT_BYTES = 4096  # about 140 rows of `records`, before they are compressed
@@ -52,24 +52,23 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
         );
         CREATE TEMP VIEW records AS FROM bulk.records"""
     )
-    spans = design.index.covariate_days
-    bits = [
-        f"(after BETWEEN {first:d} AND {last:d})::INT * {1 << at}" for at, (first, last) in enumerate(spans)
-    ]
+    spans = [window.days for window in design.windows]
     is_near = f"after BETWEEN {min(map(min, spans)):d} AND {max(map(max, spans)):d}"
-    searched = set(HISTORY_DOMAINS).intersection(access.domains).union(resolved.domains_of(design.concepts))
-    for domain in sorted(searched):
+    for domain in sorted({*access.domains, *resolved.domains_of(design.concepts)}):
         table = cdm.EVENTS[domain]
-        windows = (
-            f"({' + '.join(bits)}) * (after >= observed_from)::INT" if domain in HISTORY_DOMAINS else "0"
-        )
+        bits = [
+            f"(after BETWEEN {first:d} AND {last:d})::INT * {1 << at}"
+            for at, ((first, last), domains) in enumerate(design.windows)
+            if domain in domains and domain in access.domains
+        ]
+        windows = f"({' + '.join(bits) or 0}) * (after >= observed_from)::INT"
         engine.run(
             f"""INSERT INTO bulk.records
             SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain,
                 {value_and_unit(table)}
             FROM {tables.read(table, EXPOSED)} JOIN cohort USING (person)
             WHERE day <= day0 + at_risk
-                AND ({domain in HISTORY_DOMAINS} AND {is_near} OR concept IN (SELECT concept FROM members))
+                AND ({is_near} OR concept IN (SELECT concept FROM members))
                 AND ({not access.barred} OR coalesce(concept, 0) NOT IN (FROM barred))""",
             domain=DOMAINS.index(domain),
         )
@@ -107,8 +106,8 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     yield from _entries(
         engine,
         f"""SELECT concept AS id, unit, row, {_LATEST} AS value FROM covariates
-        WHERE value IS NOT NULL AND concept BETWEEN 1 AND {columns.LARGEST_ID}
-            AND unit BETWEEN 0 AND {columns.LARGEST_ID}
+        WHERE domain = {DOMAINS.index("measurement")} AND value IS NOT NULL
+            AND concept BETWEEN 1 AND {columns.LARGEST_ID} AND unit BETWEEN 0 AND {columns.LARGEST_ID}
         GROUP BY concept, unit, row""",
         columns.measurement,
     )

@@ -48,7 +48,7 @@ class StoredCohort:
         hashes = [sha256(each.blocks) for each in self._sums.values()]
         self.version = sha256(canonical_json([undated, hashes])) if has_history else folder.name
         design = manifest.design
-        self.history = history.StoredHistory(folder, self._sums, len(design.index.covariate_days))
+        self.history = history.StoredHistory(folder, self._sums, len(design.windows))
         usable = [name for name in design.concepts if name not in manifest.problems]
         numbers = [*manifest.dense, *self.measurements()]
         numbers += [column for name in usable for column in design.columns_of(name)]

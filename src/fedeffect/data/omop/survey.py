@@ -16,7 +16,7 @@ from fedeffect.data.omop.outages import Witnesses, find_outages
 from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
-from fedeffect.study.omop.events import HISTORY_DOMAINS
+from fedeffect.study.omop.events import CORE_DOMAINS
 
 SAMPLED_PEOPLE = 50_000
 """A judgement: enough to count a concept that one patient in 1,000 has, and few enough to take seconds."""
@@ -27,7 +27,7 @@ _SAMPLED = Among("person", "SELECT person FROM sampled")
 _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
 _PERSON_BYTES = 5120  # about 300 records, before they are compressed
 _MANY_UNMAPPED = 0.1  # a judgement
-_HISTORY_TABLES = {cdm.EVENTS[domain].name for domain in HISTORY_DOMAINS}
+_CORE_TABLES = {cdm.EVENTS[domain].name for domain in CORE_DOMAINS}
 
 
 class Sample(NamedTuple):
@@ -175,7 +175,7 @@ def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     missing = {
         cdm.DEATH.name: "Nobody counts as having died.",
         cdm.CONCEPT.name: "A study's concept ids cannot be checked.",
-        **{cdm.EVENTS[domain].name: "Studies cannot adjust for it." for domain in HISTORY_DOMAINS},
+        **{cdm.EVENTS[domain].name: "Studies cannot adjust for it." for domain in CORE_DOMAINS},
     }
     for table in cdm.TABLES:
         if table.name in missing and not tables.has(table):
@@ -278,7 +278,7 @@ def _of_events(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[
         WHERE {_IN_SAMPLE}"""
     )
     if not records:
-        yield Fault(table.name, "It has no record of any of these people.", table.name in _HISTORY_TABLES)
+        yield Fault(table.name, "It has no record of any of these people.", table.name in _CORE_TABLES)
     if unread:
         yield Fault(table.name, f"{fault_of(table, 'last_day')} Until then, no study can read that column.")
     if unmapped:

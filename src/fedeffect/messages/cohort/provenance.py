@@ -17,7 +17,7 @@ from fedeffect.messages.gaps import shares_of
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import outcomes_of
-from fedeffect.study.omop.events import DOMAINS, HISTORY_DOMAINS, Domain
+from fedeffect.study.omop.events import DOMAINS, Domain
 
 VERSION_BYTES = 48
 NAME_BYTES = 112
@@ -68,7 +68,7 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
     outcomes = len(outcomes_of(question))
     return {
         "omop_domains": ("uint8", (len(DOMAINS),)),
-        "omop_used_domains": ("uint8", (len(HISTORY_DOMAINS),)),
+        "omop_used_domains": ("uint8", (len(DOMAINS),)),
         "omop_has_deaths": ("uint8", (1,)),
         "omop_has_outage": ("uint8", (1,)),
         "omop_barred": ("uint8", (BARRED_MARKS // 8,)),
@@ -79,7 +79,7 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
         "omop_set_hashes": ("int64", (sets,)),
         "omop_recorded_sets": ("uint8", (sets,)),
         "omop_homes": ("uint8", (sets,)),  # a bit for each domain
-        "omop_unmapped_percent": ("uint8", (len(HISTORY_DOMAINS),)),
+        "omop_unmapped_percent": ("uint8", (len(DOMAINS),)),
         "omop_names": ("uint8", (len(measurements_of(question)), NAME_BYTES)),
         "omop_measurements": ("int64", (OFFERED_MEASUREMENTS * describes, 2)),
     }
@@ -115,10 +115,10 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
         release,
         dict(zip(sets, arrays["omop_set_hashes"].tolist(), strict=True)),
         {name for name, is_recorded in zip(sets, arrays["omop_recorded_sets"], strict=True) if is_recorded},
-        dict(zip(HISTORY_DOMAINS, arrays["omop_unmapped_percent"].tolist(), strict=True)),
+        dict(zip(DOMAINS, arrays["omop_unmapped_percent"].tolist(), strict=True)),
         {column: name for column, name in zip(measurements_of(question), names, strict=True) if name},
         domains=set(compress(DOMAINS, arrays["omop_domains"])),
-        used_domains=set(compress(HISTORY_DOMAINS, arrays["omop_used_domains"])),
+        used_domains=set(compress(DOMAINS, arrays["omop_used_domains"])),
         has_deaths=bool(arrays["omop_has_deaths"][0]),
         has_outage=bool(arrays["omop_has_outage"][0]),
         barred=frozenset(np.flatnonzero(np.unpackbits(arrays["omop_barred"])).tolist()),

@@ -2,12 +2,29 @@
 
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from msgspec import UNSET, Struct
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.sections import ConceptSet, Entry, Lookback, NewUsers, as_set
+from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.sections import ConceptSet, Entry, Lookback, NewUsers, Window, as_set
+
+
+class CovariateWindow(NamedTuple):
+    """The days, and the domains, whose records make one set of flags in a patient's history."""
+
+    days: Window
+    domains: tuple[Domain, ...] = DOMAINS
+
+
+DEFAULT_WINDOWS = (
+    CovariateWindow((-365, -1)),
+    CovariateWindow((-30, -1)),
+    # The indication is often first coded on day 0. What is given or done then may be the treatment.
+    CovariateWindow((0, 0), ("condition", "measurement", "observation", "visit")),
+)
 
 
 class Design(Struct, frozen=True):
@@ -26,6 +43,11 @@ class Design(Struct, frozen=True):
         section = self.new_users or self.entry
         assert section
         return section
+
+    @property
+    def windows(self) -> tuple[CovariateWindow, ...]:
+        listed = self.index.covariate_days
+        return DEFAULT_WINDOWS if listed is UNSET else tuple(map(CovariateWindow, listed))
 
     @property
     def arms(self) -> tuple[str, str]:

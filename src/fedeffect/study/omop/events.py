@@ -11,7 +11,8 @@ from fedeffect.study.table import Table
 
 Domain = Literal["condition", "drug", "procedure", "measurement", "observation", "device", "visit"]
 DOMAINS: tuple[Domain, ...] = get_args(Domain)
-HISTORY_DOMAINS = DOMAINS[:4]
+CORE_DOMAINS, OPTIONAL_DOMAINS = DOMAINS[:4], DOMAINS[4:]
+"""Many sound databases have no records of the second kind."""
 
 Rows = NDArray[np.intp]
 """Rows of the table, in rising order."""

@@ -202,10 +202,10 @@ def _check_index(design: Design) -> None:
             f"The concept set {name!r} defines the arms, so `censor_at` cannot name it. To censor at a "
             "switch, use [new_users.on_treatment]."
         )
-    if not 1 <= len(index.covariate_days) <= MAX_WINDOWS:
+    if not 1 <= len(design.windows) <= MAX_WINDOWS:
         raise StudyError(f"`covariate_days` must have 1 to {MAX_WINDOWS} windows.")
-    for window in index.covariate_days:
-        _check_window("`covariate_days`", window, 0)
+    for window in design.windows:
+        _check_window("`covariate_days`", window.days, 0)
     if index.study_period and index.study_period[0] > index.study_period[1]:
         raise StudyError("`study_period` must give its first date, and then its last.")
     if design.landmark >= design.horizon:

@@ -75,7 +75,8 @@ class OnTreatment(_Section, frozen=True, kw_only=True):
 
 class _Index(_Section, frozen=True, kw_only=True):
     prior_observation_days: Days = 365
-    covariate_days: tuple[Window, ...] = ((-365, -1), (-30, -1))
+    covariate_days: tuple[Window, ...] | UnsetType = UNSET
+    """Windows in which every domain is read, in place of those of `design.DEFAULT_WINDOWS`."""
     study_period: tuple[datetime.date, datetime.date] | None = None
     washout_days: Days | UnsetType = UNSET
     """A later record can be day 0 too, if it follows so many days without one."""

@@ -12,10 +12,12 @@ from fedeffect.exact.sparse import concept_hashes
 from fedeffect.messages.cohort.concept_counts import ConceptName
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.model import NamedFlag, SparseModel
-from fedeffect.messages.learner.sparse.request import SHARE_UNIT
+from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, SHARE_UNIT
+from fedeffect.study.omop.events import OPTIONAL_DOMAINS
 
 _MOST_DECISIVE = 100
 _MOST_COMMON = 15  # in each domain
+_CLEARLY = 4.0  # standard errors of a coefficient
 
 
 def named(model: SparseModel, concepts: Sequence[ConceptName]) -> SparseModel:
@@ -37,4 +39,7 @@ def named(model: SparseModel, concepts: Sequence[ConceptName]) -> SparseModel:
         places = [place for concept, place in in_fullest_window.items() if concept.domain == domain]
         chosen |= dict.fromkeys(places[:_MOST_COMMON], domain)
     flags = [NamedFlag(place, known[place].id, known[place].name, among) for place, among in chosen.items()]
-    return replace(model, named=tuple(flags))
+    clear = np.flatnonzero(strengths * COEFFICIENT_UNIT * np.sqrt(model.information) > _CLEARLY).tolist()
+    found = {known[place].domain.lower() if place in known else "" for place in clear}
+    domains = tuple(domain for domain in OPTIONAL_DOMAINS if found & {domain, ""})
+    return replace(model, named=tuple(flags), decisive_domains=domains)

@@ -16,6 +16,7 @@ from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, breadth
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT
+from fedeffect.study.omop.events import Domain
 
 _KEY = "sparse_model"
 _OVERFIT = 0.65
@@ -48,6 +49,8 @@ class SparseModel:
     optimism: float = 0.0
     """The slope that chance alone gives the propensity's score on those rows."""
     named: tuple[NamedFlag, ...] = ()
+    decisive_domains: tuple[Domain, ...] = ()
+    """The optional domains that may hold a flag which clearly sways the treatment."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)

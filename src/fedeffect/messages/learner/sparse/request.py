@@ -18,7 +18,7 @@ from fedeffect.messages.learner.regressions import CENSORED, TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.messages.score.sealed import part
-from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
+from fedeffect.messages.sums import COUNT_NOISE, COUNT_UNIT, Layout, Part
 from fedeffect.support.caching import cached_property
 
 Stage = Literal["count", "tally", "step"]
@@ -78,7 +78,7 @@ class Request:
     @cached_property
     def layout(self) -> Layout:
         if self.stage == "count":
-            return Layout((Part("cells", (1 << self.histories.bits,), 1.0, CELL_NOISE),))
+            return Layout((Part("cells", (1 << self.histories.bits,), COUNT_UNIT, CELL_NOISE),))
         moments = [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4]
         if self.stage == "tally":
             return Layout(
