@@ -68,6 +68,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [lacking-from-totals](lacking-from-totals.md) | What should a site that lacks a covariate do to an estimate from totals? |
 | [a-site-apart](a-site-apart.md) | How does one odd site among a few widen the headline? |
 | [outcome-bounds](outcome-bounds.md) | How is a continuous outcome's noise scaled without reading private rows? |
+| [stated-limits](stated-limits.md) | What was estimated, when privacy limits a patient's values and rows? |
 | [clusters](clusters.md) | How are clusters and seasons allowed for? |
 | [pooled-learner](pooled-learner.md) | How do all sites learn the models together, and how near the oracle does that come? |
 | [noise-in-fitting](noise-in-fitting.md) | What does noise in the fitting rounds cost, and what does it hide? |

@@ -1,6 +1,6 @@
 # A handful of patients with very many rows counted for less (W62)
 
-**Found by** a simulation of [the fix for frequent patients](../frequent-patients.md). **It is partly open.**
+**Found by** a simulation of [the fix for frequent patients](../frequent-patients.md). Release 0.6.0 left it partly open, as below. [Stated limits](../stated-limits.md) closed it.
 
 **Cause.** The Census believed only what a dozen patients share.
 

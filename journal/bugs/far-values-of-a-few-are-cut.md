@@ -1,6 +1,6 @@
 # Far values of under twenty patients were cut in silence (W31)
 
-**Found by** [a simulation](../outcomes-measured-again.md#w31). **It is partly open.**
+**Found by** [a simulation](../outcomes-measured-again.md#w31). Release 0.6.0 left it partly open, as below. [Stated limits](../stated-limits.md) closed it.
 
 **Cause.** The Census widened a default bound only for 20 patients, so that no small cell could show. But an analyst who declares bounds sees the same patients anyway. What the default must hide is one or two.
 

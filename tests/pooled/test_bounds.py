@@ -35,7 +35,7 @@ def test_a_secondary_outcomes_blanks_and_absurd_values_are_missing():
 def test_a_secondary_outcome_that_too_few_have_is_refused_with_the_remedy():
     sites = with_costs(1000)
     sites["site_0"]["cost"][5:] = 0
-    with pytest.raises(StudyError, match=r"'cost'.*`range` in the dictionary"):
+    with pytest.raises(StudyError, match=r"'cost'.*`secondary_bounds.cost = "):
         run(sites, secondary_outcomes=["cost"])
 
 

@@ -1,11 +1,9 @@
 """Figures that are still wrong."""
 
 import numpy as np
-import pytest
 
 from fedeffect.scoring.totals import censoring
 from tests.estimation.pipeline.declaring import declaring
-from tests.pooled import test_frequent_patients as frequent
 from tests.pooled.hospitals import Hospitals, errors
 from tests.pooled.test_unequal_follow_up import STUDY
 
@@ -42,15 +40,6 @@ def test_a_secondary_risk_is_centred_where_most_are_lost():
         arms = Hospitals({"only": columns}).run(STUDY).estimate.secondary_outcomes["bleed"].arms
         gaps += [arm.outcome.estimate - columns["_risk"].mean() for arm in (arms.control, arms.treated)]
     assert abs(np.mean(gaps)) < 2 * np.std(gaps) / np.sqrt(len(gaps))
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="W62: the noise that hides them is about 1%")
-def test_a_handful_of_patients_with_very_many_rows_count_in_full():
-    rng = np.random.default_rng(0)
-    columns = frequent.admissions(rng, 5000, 0.0008, 200)
-    columns["bleed"] = rng.random(len(columns["age"])) < 0.2
-    estimate = Hospitals({"only": columns}).run(frequent.STUDY).estimate
-    assert estimate.rows == pytest.approx(len(columns["age"]), rel=0.01)
 
 
 def test_a_secondary_risk_allows_for_loss_being_fitted_on_a_sample(monkeypatch):

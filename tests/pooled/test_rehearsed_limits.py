@@ -21,7 +21,7 @@ from fedeffect.planning.score_plan import Counted
 from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import known, rows_of
+from tests.estimation.pipeline.wards import rows_of
 from tests.pooled import test_frequent_patients as frequent
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.scoring.test_sensitivity import beyond_the_limit, exact_sums
@@ -108,8 +108,10 @@ def test_a_patient_with_thousands_of_like_rows_moves_no_sum_too_far(kind, tmp_pa
     assert beyond_the_limit(sealed_layout(request), without, with_her) == {}
 
 
-@pytest.mark.parametrize(("count", "rows"), [(8, 200), pytest.param(2, 800, marks=known("W62: two are cut"))])
-def test_a_few_patients_with_very_many_rows_count_in_full(count, rows):
+@pytest.mark.parametrize(("count", "rows", "is_stated"), [(8, 200, False), (2, 800, True)])
+def test_a_few_patients_with_very_many_rows_count_in_full(count, rows, is_stated):
+    """Two count in full only if the study says so. Their noise is then turned down, to show any bias."""
+    study = frequent.STUDY | {"covariates": ["age"]} | ({"rows_per_patient": rows} if is_stated else {})
     gaps = []
     for random in map(np.random.default_rng, range(5)):
         site = frequent.admissions(random, 20_000, 0.0, 1)
@@ -119,7 +121,7 @@ def test_a_few_patients_with_very_many_rows_count_in_full(count, rows):
         site = {name: np.append(values, few[name]) for name, values in site.items()}
         effects = np.where(site["patient_id"] >= 10**6, 0.25, -0.05)
         site["bleed"] = random.random(len(effects)) < 0.13 + effects * site["treated"]
-        found = Hospitals({"only": site}).run(frequent.STUDY | {"covariates": ["age"]}).estimate
+        found = Hospitals({"only": site}).run(study, limits=Limits(mu=1000) if is_stated else None).estimate
         gaps.append((found.effect.estimate - effects.mean(), found.rows - len(effects)))
     bias, lost = np.median(gaps, axis=0)
     assert abs(bias) < 0.007 and abs(lost) < 250

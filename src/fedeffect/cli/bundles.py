@@ -46,6 +46,7 @@ def audit(file: Path, digest: str | None, as_json: bool) -> None:
 def predict(file: Path, profiles: Path, site: str | None, as_json: bool) -> None:
     """Give the effect for each row of PROFILES.csv, which has a column for each of the study's modifiers."""
     from fedeffect.client.profiles import answers, causes, read_profiles  # `audit` has no use for Arrow
+    from fedeffect.console.paper import limits
 
     try:
         bundle = bundles.read_bundle(file)
@@ -53,7 +54,7 @@ def predict(file: Path, profiles: Path, site: str | None, as_json: bool) -> None
         raise Failure(error, BAD_INPUT) from error
     patients = read_profiles(profiles, bundle)
     found = answers(bundle, patients, site)
-    for cause in causes(found):
+    for cause in (*causes(found), *limits.notes(bundle.estimate)):
         click.echo(cause, err=True)
     intervals = intervals_of(found)
     if as_json:

@@ -56,6 +56,9 @@ class Frames:
         _add_intervals(frame, outcomes.values(), ranges)
         frame = frame.drop(columns=ranges)  # which have no estimate
         _add_arms(frame, [each.arms or None for each in outcomes.values()])
+        bounds = [each.outcome_bounds for each in outcomes.values()]
+        for end in ("low", "high") if any(bounds) else ():
+            frame[f"outcome_{end}"] = [getattr(each, end, None) for each in bounds]
         return frame.set_axis(pd.Index(list(outcomes), name="outcome"))
 
     def subgroups(self) -> pd.DataFrame:
@@ -160,7 +163,16 @@ def of_series(series: Series) -> pd.DataFrame:
     names = {f"effect.{end}": end for end in _ENDS}
     for ratio in ("risk_ratio", "hazard_ratio"):
         names |= {f"{ratio}.estimate": ratio} | {f"{ratio}.{end}": f"{ratio}_{end}" for end in _ENDS[1:]}
-    names |= {name: name for name in ("rows", "contributed", "sites", "warnings", "digest")}
+    names |= {
+        name: name for name in ("rows", "contributed", "sites", "warnings", "digest", "rows_per_patient")
+    }
+    mains = (
+        each.figures.outcomes[0] if each.figures and each.figures.outcomes else None
+        for each in series.members
+    )
+    bounds = [each and each.outcome_bounds for each in mains]
+    for end in ("low", "high"):
+        frame[f"outcome_{end}"] = pd.Series([getattr(each, end, None) for each in bounds], dtype=float)
     return frame.join(figures.reindex(columns=list(names)).rename(columns=names)).set_index("name")
 
 

@@ -33,12 +33,14 @@ class Result(Shown):
         return plots.Plots(plots.Paper.of(self))
 
     def __repr__(self) -> str:
+        from fedeffect.console.paper import limits
         from fedeffect.console.wording import interval
 
         if not self.has_estimate:
             return f"<Study {self.id}: {self.state}{f'. {self.status.reason}' if self.status.reason else ''}>"
         head = f"<Study {self.id}, version {self.publication.version}: {interval(self.estimate.effect)}>"
-        return "\n".join([head, *(f"Warning: {warning}" for warning in self.estimate.warnings)])
+        warnings = (f"Warning: {warning}" for warning in self.estimate.warnings)
+        return "\n".join([head, *limits.notes(self.estimate), *warnings])
 
     def _repr_html_(self) -> str:
         from fedeffect.console.pages import notebook_page

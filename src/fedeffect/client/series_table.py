@@ -24,6 +24,8 @@ _TYPES = {
     **dict.fromkeys(("treated_rows", "treated_events", "control_rows", "control_events"), "int64"),
     **dict.fromkeys(("contributed", "sites", "warnings", "version"), "int64"),
     **dict.fromkeys(("state", "reason", "study", "digest"), "string"),
+    **dict.fromkeys(("outcome_low", "outcome_high"), "float64"),
+    "rows_per_patient": "int64",
 }
 
 
@@ -40,7 +42,9 @@ def rows(series: Series) -> Iterator[dict[str, Any]]:
             row |= {"target": member.pair.target, "comparator": member.pair.comparator}
         figures = member.figures
         if figures:
-            row |= {key: getattr(figures, key) for key in ("contributed", "sites", "digest")}
+            row |= {
+                key: getattr(figures, key) for key in ("contributed", "sites", "digest", "rows_per_patient")
+            }
             row["warnings"] = len(figures.warnings)
         if figures and figures.outcomes:
             yield from (row | _of_outcome(each) for each in figures.outcomes)
@@ -69,6 +73,8 @@ def _of_outcome(figures: OutcomeFigures) -> dict[str, Any]:
     for field, columns in _INTERVALS.items():
         if span := getattr(figures, field):
             row |= zip(columns, (span.estimate, span.low, span.high), strict=True)
+    if bounds := figures.outcome_bounds:
+        row |= {"outcome_low": bounds.low, "outcome_high": bounds.high}
     for name in ("treated", "control"):
         if arm := getattr(figures, name):
             row |= {f"{name}_rows": arm.rows, f"{name}_events": arm.events}

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from fedeffect.console import wording
 from fedeffect.console.exhibits import Line, TextTable
+from fedeffect.console.series import limits
 from fedeffect.wire.study_api import ArmCounts, Member, OutcomeFigures, Series, Span
 
 _SHADES_FROM = (1.0, 1.1, 1.5)  # of a ratio, at its interval's nearer end
@@ -63,7 +64,8 @@ def every_estimate(series: Series) -> TextTable:
             ratios = [wording.ratio(span) if span else "" for span in (each.risk_ratio, each.hazard_ratio)]
             cells = [_counts(each.treated), _counts(each.control), scale.text(each.effect), *ratios]
             name = each.outcome + " (negative control)" * (each.role == "negative_control")
-            lines.append(Line(name, cells, is_inset=True))
+            assert member.figures
+            lines.append(Line(name, cells, is_inset=True, remark="; ".join(limits(member.figures, each))))
     arms = ["Target events / rows", "Comparator events / rows"]
     headings = ["Outcome", *arms, "Difference", "Risk ratio", "Hazard ratio"]
     note = "Counts are crude. Effects are adjusted, and have 95% intervals. Risks are per 1,000."

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from fedeffect.console import wording
 from fedeffect.console.exhibits import Forest, Line, TextTable, marks, with_columns
 from fedeffect.console.wording import Scale, figure
-from fedeffect.wire.study_api import Member, Series
+from fedeffect.wire.study_api import Figures, Member, OutcomeFigures, Series
 
 _CAUTION = (
     "The shade is the first study's interval. The studies share patients, so their intervals are not "
@@ -61,6 +61,8 @@ def _line(member: Member, scale: Scale, linked: bool) -> Line:
     if figures:
         cells = [wording.count(figures.rows), figure(f"{figures.contributed:,} of {figures.sites:,}")]
     remarks = list(member.changes)
+    if figures and figures.outcomes:
+        remarks += limits(figures, figures.outcomes[0])
     if member.is_open or member.version > 1:
         remarks.insert(0, f"Version {member.version}" + "; late sites may add another" * member.is_open)
     return Line(
@@ -71,6 +73,15 @@ def _line(member: Member, scale: Scale, linked: bool) -> Line:
         remark="; ".join(remarks),
         link=f"study?id={member.study}" * linked,
     )
+
+
+def limits(figures: Figures, outcome: OutcomeFigures) -> list[str]:
+    """What an estimate is for: the outcome's bounds, and the rows for which a patient counts."""
+    bounds, most = outcome.outcome_bounds, figures.rows_per_patient
+    return [
+        *([wording.bounds(bounds.low, bounds.high)] if bounds else []),
+        *([wording.row_limit(most)] if most else []),
+    ]
 
 
 def outcome(member: Member, scale: Scale | None = None) -> str:

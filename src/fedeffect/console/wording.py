@@ -185,6 +185,14 @@ def plural(amount: int, noun: str) -> str:
     return f"{amount:,} {noun}{'' if amount == 1 else 's'}"
 
 
+def bounds(low: float, high: float) -> str:
+    return f"limited to {low:,.12g} to {high:,.12g}"
+
+
+def row_limit(most: int) -> str:
+    return f"at most {plural(most, 'row')} a patient"
+
+
 def step_name(step: str) -> str:
     return _STEPS.get(step, label(step))
 

@@ -33,7 +33,7 @@ DECISION_COST = 0.12
 
 def counted_by(question: Question) -> Question:
     """The part of a question that decides who is in each arm, and whose outcome is known."""
-    kept = ("cohort", "treatment", "outcome", "outcome_type", "follow_up", "derived")
+    kept = ("cohort", "treatment", "outcome", "outcome_type", "follow_up", "derived", "rows_per_patient")
     return without_unused(Question(covariates=(), **{name: getattr(question, name) for name in kept}))
 
 

@@ -3,13 +3,23 @@
 journal/frequent-patients.md has the trials.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.score.census import ROW_DOUBLINGS
+from fedeffect.messages.score.plan import Repeats, ScorePlan, Swing
+from fedeffect.study.model import StudyError
+
+_ROOM = 2.0
+"""Times the stated rows. The least limit on a weighted sum has room for half of the plan's `most_rows`."""
+_LARGEST_SHARE = 0.05
+"""Of the cohort's rows, for one patient. The noise on an arm's risk is then about 0.04."""
+_ALWAYS_ALLOWED = 5  # rows, which need no more noise than one does
 
 
 class RowCounts(NamedTuple):
@@ -29,6 +39,27 @@ def row_counts(filled: Floats, patients: float, counted_each: float) -> RowCount
     # Patients who come back at random have a mean square of up to twice the squared mean.
     unevenness = max(mean_square / (rows_each * rows_each) - 1, 1.0)
     return RowCounts(rows_each, unevenness, _most_of(filled))
+
+
+def with_room_for_rows(plan: ScorePlan, rows_per_patient: int) -> ScorePlan:
+    """The plan of a study that states its limit. Every sum has room for so many rows that all pull one way.
+
+    The noise grows to match, and nothing is left for a rehearsal to find.
+    """
+    if rows_per_patient == 1:
+        return plan
+    rows = math.fsum(plan.populations[0].rows)
+    if rows_per_patient > (most := max(int(rows * _LARGEST_SHARE), _ALWAYS_ALLOWED)):
+        raise StudyError(
+            f"The noise that hides a patient with {rows_per_patient:,} rows would swamp this cohort. Lower "
+            f"`rows_per_patient` to {most:,} or less."
+        )
+    repeats = Repeats(plan.unevenness, _ROOM * rows_per_patient)
+    plan = replace(plan, repeats=repeats)
+    if not plan.has_frequent_patients:
+        return plan
+    swings = tuple((max(each.room_for_rows, 1.0),) * 2 * len(Swing) for each in plan.measures())
+    return replace(plan, repeats=replace(repeats, swings=swings))
 
 
 def _most_of(filled: Floats) -> float:

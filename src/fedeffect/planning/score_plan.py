@@ -32,7 +32,7 @@ from fedeffect.messages.score.plan import (
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.course_plan import course_plan, exposure_of, other_endings
-from fedeffect.planning.frequent_patients import row_counts
+from fedeffect.planning.frequent_patients import row_counts, with_room_for_rows
 from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.planning.wider_bounds import with_wider_bounds
@@ -125,7 +125,11 @@ def score_plan(
         plan = replace(plan, rows_each=tidy([counted_each])[0])
     if may_be_uneven(question, models):
         plan = _with_odds(plan, counted)
-    return replace(header, encoding=encoding), _with_course(plan, counted) if question.follow_up else plan
+    if question.follow_up:
+        plan = _with_course(plan, counted)
+    if question.rows_per_patient:
+        plan = with_room_for_rows(plan, question.rows_per_patient)
+    return replace(header, encoding=encoding), plan
 
 
 class Counted:

@@ -38,7 +38,15 @@ class Edits(Struct, frozen=True):
 
 def changed(base: Document, changes: Document) -> Document:
     """`base` is a sound study, though it may have the times of outcomes that it no longer lists."""
-    return _without_stale_times(_changed(base, changes), changes)
+    return _without_stale_bounds(_without_stale_times(_changed(base, changes), changes), changes)
+
+
+def _without_stale_bounds(study: Document, changes: Document) -> Document:
+    """A secondary outcome's bounds go with it, unless the change itself gives them."""
+    listed = {*map(fold, (*study.get("secondary_outcomes", ()), *table_in(changes, "secondary_bounds")))}
+    bounds = table_in(study, "secondary_bounds")
+    kept = {name: each for name, each in bounds.items() if fold(name) in listed}
+    return {**study, "secondary_bounds": kept} if bounds else study
 
 
 def _changed(base: Document, changes: Document) -> dict[str, Any]:
@@ -206,6 +214,9 @@ def _part_from_outcome(base: Document, study: dict[str, Any], changes: Document)
     """The former outcome's bounds go with it. It keeps its time, as do the outcomes that shared that."""
     if "outcome_bounds" not in changes:
         study.pop("outcome_bounds", None)
+        for name, bounds in table_in(base, "secondary_bounds").items():
+            if fold(name) == fold(study["outcome"]):
+                study["outcome_bounds"] = bounds
     before, after = (subjects(each)["time_unit"] for each in (base, study))
     if before and after and fold(before) != fold(after):
         own = table_in(study["follow_up"], "times")

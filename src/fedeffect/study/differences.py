@@ -29,7 +29,9 @@ def differences(origin: Study, study: Study) -> Iterator[str]:
                     yield f"{key} {word} {some_of(only, _MOST_NAMED)}"
         elif key == "derived":  # one that has gone is just no longer read
             yield from _at(key, old, (old or {}) | (new or {}))
-        elif key in ("outcome_bounds", "estimand", "features", "noise") and old and not new:
+        elif (
+            key in ("outcome_bounds", "estimand", "features", "noise", "rows_per_patient") and old and not new
+        ):
             yield f"{key}: the default"
         elif key not in ("title", "labels"):
             yield from _at(key, old, new)
@@ -51,7 +53,8 @@ def _at(path: str, old: Any, new: Any) -> Iterator[str]:
         for key in {**(old or {}), **new}:
             yield from _at(f"{path}.{key}", (old or {}).get(key), new.get(key))
     elif old != new and (old, new) != (None, ()):
-        yield f"{path}: {_in_words(new, is_range=path.rpartition('.')[2] in _RANGES)}"
+        is_range = path.rpartition(".")[2] in _RANGES or path.startswith("secondary_bounds.")
+        yield f"{path}: {_in_words(new, is_range=is_range)}"
 
 
 def _in_words(value: object, *, is_range: bool) -> str:

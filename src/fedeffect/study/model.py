@@ -122,6 +122,9 @@ class Question(_Section, frozen=True, kw_only=True):
     sites: SiteChoice | UnsetType = UNSET
     outcome_bounds: tuple[float, float] | UnsetType = UNSET
     """A continuous outcome beyond these counts as the nearer one."""
+    secondary_bounds: dict[str, tuple[float, float]] | UnsetType = UNSET
+    rows_per_patient: int | UnsetType = UNSET
+    """A patient with more rows in the cohort counts for a random sample of so many."""
     cluster: str | UnsetType = UNSET
     """A column. The rows of a site that share its value are not independent."""
     estimand: Estimand | UnsetType = UNSET
@@ -141,6 +144,12 @@ class Question(_Section, frozen=True, kw_only=True):
     @property
     def whom(self) -> Estimand:
         return self.estimand or "ate"
+
+    def bounds_of(self, outcome: str) -> tuple[float, float] | None:
+        """Those that the study states for a continuous outcome."""
+        if outcome == self.outcome:
+            return self.outcome_bounds or None
+        return (self.secondary_bounds or {}).get(outcome)
 
     @property
     def noise_factor(self) -> int:

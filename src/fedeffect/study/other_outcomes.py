@@ -91,5 +91,7 @@ def modelled(question: Question) -> Question:
     """The question without the outcomes that have no models, which a site encodes apart."""
     question = for_every_outcome(question)
     follow_up = question.follow_up and replace(question.follow_up, times=UNSET)
-    alone = replace(question, secondary_outcomes=UNSET, negative_controls=(), follow_up=follow_up)
+    alone = replace(
+        question, secondary_outcomes=UNSET, secondary_bounds=UNSET, negative_controls=(), follow_up=follow_up
+    )
     return without_unused(replace(alone, estimand=question.whom))

@@ -47,6 +47,7 @@ MAX_SECONDARY_OUTCOMES = 500
 MAX_PROXIES = 16
 MAX_FEATURES = 4096
 MAX_NOISE = 10
+MAX_ROWS_PER_PATIENT = 10_000
 MAX_NAME_LENGTH = 200
 MAX_TITLE_LENGTH = 500
 MAX_WAIT_S = 30 * 86_400
@@ -129,6 +130,7 @@ def folded(study: Study) -> Study:
         treatment=folded_condition(study.treatment),
         outcome=fold_outcome(study.outcome),
         secondary_outcomes=tuple(map(fold_outcome, study.secondary_outcomes or ())) or UNSET,
+        secondary_bounds={fold(name): each for name, each in (study.secondary_bounds or {}).items()} or UNSET,
         cohort=study.cohort and folded_condition(study.cohort),
         negative_controls=tuple(map(folded_condition, study.negative_controls)),
         subgroups={name: folded_condition(text) for name, text in study.subgroups.items()},
@@ -193,6 +195,8 @@ def _check_sizes(study: Study) -> None:
         raise StudyError(f"`features` is {study.features:,}, but must be from 1 to {MAX_FEATURES:,}.")
     if study.noise is not UNSET and not 1 <= study.noise <= MAX_NOISE:
         raise StudyError(f"`noise` must be from 1 to {MAX_NOISE}.")
+    if study.rows_per_patient is not UNSET and not 1 <= study.rows_per_patient <= MAX_ROWS_PER_PATIENT:
+        raise StudyError(f"`rows_per_patient` must be from 1 to {MAX_ROWS_PER_PATIENT:,}.")
     if not 0 <= study.seed < 2**63:
         raise StudyError("`seed` must be from 0 to 2**63 - 1.")
     if len(study.title) > MAX_TITLE_LENGTH:
@@ -231,15 +235,16 @@ def _check_window(window: OnTreatment) -> None:
 
 
 def _check_bounds(study: Study) -> None:
-    if study.outcome_bounds is UNSET:
-        return
-    if study.outcome_type != "continuous":
-        raise StudyError('`outcome_bounds` needs outcome_type = "continuous".')
-    low, high = study.outcome_bounds
-    if not -LARGEST_OUTCOME <= low < high <= LARGEST_OUTCOME:
-        raise StudyError(
-            f"`outcome_bounds` must be [lowest, highest], and within {LARGEST_OUTCOME:g} of zero."
-        )
+    stated = {"outcome_bounds": study.outcome_bounds} if study.outcome_bounds else {}
+    for name, bounds in (study.secondary_bounds or {}).items():
+        if name not in (secondary := study.secondary_outcomes or ()):
+            raise StudyError(f"In `secondary_bounds`: {unknown('secondary outcome', name, secondary)}")
+        stated[f"secondary_bounds.{name}"] = bounds
+    for key, (low, high) in stated.items():
+        if study.outcome_type != "continuous":
+            raise StudyError(f'`{key}` needs outcome_type = "continuous".')
+        if not -LARGEST_OUTCOME <= low < high <= LARGEST_OUTCOME:
+            raise StudyError(f"`{key}` must be [lowest, highest], and within {LARGEST_OUTCOME:g} of zero.")
 
 
 def _check_trim(study: Study) -> None:

@@ -43,6 +43,7 @@ _OUTCOME_KEYS = (
     "secondary_outcomes",
     "outcome_type",
     "outcome_bounds",
+    "secondary_bounds",
     "follow_up",
     "derived",
     "negative_controls",

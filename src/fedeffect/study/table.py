@@ -114,12 +114,20 @@ def spans(table: Table, block_rows: int = BLOCK_ROWS) -> Iterator[tuple[int, int
     """Consecutive (start, stop) ranges of about `block_rows` rows that never split a patient."""
     start = 0
     while start < table.rows:
-        stop = min(start + block_rows, table.rows)
-        last = table.keys(stop - 1, stop)[0]
-        while same := int(np.count_nonzero(table.keys(stop, stop + 256) == last)):
-            stop += same
+        _, stop = whole_patients(table, start, start + block_rows)
         yield start, stop
         start = stop
+
+
+def whole_patients(table: Table, start: int, stop: int) -> tuple[int, int]:
+    """A range of one or more rows, widened so that it splits no patient."""
+    stop = min(stop, table.rows)
+    first, last = table.keys(start, start + 1)[0], table.keys(stop - 1, stop)[0]
+    while start and (same := int(np.count_nonzero(table.keys(max(start - 256, 0), start) == first))):
+        start -= same
+    while same := int(np.count_nonzero(table.keys(stop, stop + 256) == last)):
+        stop += same
+    return start, stop
 
 
 def read_columns(table: Table, columns: Iterable[str], start: int, stop: int) -> dict[str, Values]:

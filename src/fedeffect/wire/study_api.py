@@ -106,6 +106,7 @@ class OutcomeFigures(Wire, frozen=True):
     calibrated_hazard_ratio: Span | None = None
     treated: ArmCounts | None = None
     control: ArmCounts | None = None
+    outcome_bounds: Bounds | None = None
 
 
 class Figures(Wire, frozen=True):
@@ -124,6 +125,8 @@ class Figures(Wire, frozen=True):
     outcome_type: str | None = None
     outcomes: tuple[OutcomeFigures, ...] = ()
     """The study's own outcome, then its secondary ones, and then its negative controls."""
+    rows_per_patient: int | None = None
+    """The most for which one counts. It is null if none is known to have several, and no limit was set."""
 
 
 class Member(Wire, frozen=True):

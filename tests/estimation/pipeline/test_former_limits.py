@@ -35,13 +35,13 @@ def test_twenty_costly_patients_in_a_large_site_are_within_the_bounds():
     assert bounds_of({"s": {"treated": 1.0 * (place < 400), "days": days}})[1] > days.max()
 
 
-@known("W31: values that too few patients share are cut, so that the noise cannot show them")
-def test_two_extreme_outcomes_stay_in_the_mean():
+def test_two_extreme_outcomes_stay_in_the_mean_within_stated_bounds():
     ratios = []
     for cost in 1e7 * np.arange(1, 41):
         sites = with_one_cost(cost)
         sites["site_0"]["days"][3] = cost
-        ratios.append(run(sites, covariates=[]).estimate.effect.estimate * 200 / cost)
+        found = run(sites, covariates=[], outcome_bounds=[-100, float(cost)]).estimate
+        ratios.append(found.effect.estimate * 200 / cost)
     assert np.mean(ratios) == pytest.approx(2, abs=0.5)
 
 

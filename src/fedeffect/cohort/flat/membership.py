@@ -4,9 +4,10 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from fedeffect.cohort.flat.selection import Census, condition_masks, numbers, select
+from fedeffect.cohort.flat.selection import Census, condition_masks, in_cohort, numbers, select
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.table.masks import Masks
 from fedeffect.exact.message import canonical_json
@@ -36,7 +37,7 @@ class CohortMembership:
         self._question, self._rows, self._starts = question, table.rows, _patient_starts(table)
         self._table = table
         self._treatment = condition_masks(question.treatment, table)
-        self._cohort = condition_masks(question.cohort, table) if question.cohort else None
+        self._cohort = _cohort(question, table)
         if question.follow_up:
             self._outcome = _follow_up(question, table)
         elif question.outcome_type == "continuous":
@@ -84,7 +85,14 @@ class CohortMembership:
         n = counts.tolist()
         census = Census((n[0], n[1]), (n[2], n[3]), (n[4], n[5]), tuple(n[6:10]), tuple(n[10:14]), n[14])
         asked = self._question
-        about = [asked.cohort, asked.treatment, asked.outcome, asked.follow_up, asked.derived or None]
+        about: list[object] = [
+            asked.cohort,
+            asked.treatment,
+            asked.outcome,
+            asked.follow_up,
+            asked.derived or None,
+        ]
+        about += [asked.rows_per_patient] if asked.rows_per_patient else []
         return replace(census, about=canonical_json(about).decode())
 
     def _members(self, start: int, stop: int, everyone: Words) -> Members:
@@ -108,6 +116,13 @@ _LOSSES: tuple[Callable[[Members], Words], ...] = (
 """The rows that are lost at each of the attrition's STEPS."""
 
 
+def _cohort(question: Question, table: Table) -> Masks | None:
+    if question.rows_per_patient:
+        key = ["sampled cohort", question.cohort, question.rows_per_patient]
+        return Masks(table, key, 1, lambda *span: in_cohort(question, table, *span)[None])
+    return condition_masks(question.cohort, table) if question.cohort else None
+
+
 def _patient_starts(table: Table) -> Masks:
     def compute(start: int, stop: int) -> Mask:
         keys = table.keys(max(start - 1, 0), stop)
@@ -127,7 +142,7 @@ def _measured(column: str, table: Table) -> Masks:
 
 def _follow_up(question: Question, table: Table) -> Masks:
     def compute(start: int, stop: int) -> Mask:
-        rows = select(replace(question, cohort=None), table, start, stop)
+        rows = select(replace(question, cohort=None, rows_per_patient=UNSET), table, start, stop)
         censored = rows.ending == Ending.CENSORED
         return np.array([rows.treated, *rows.passed[1:], ~np.isnan(rows.outcome), censored])
 

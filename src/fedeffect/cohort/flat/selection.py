@@ -15,7 +15,7 @@ from fedeffect.cohort.table.masks import Masks
 from fedeffect.disclosure.decisions import are_enough, is_enough, is_out_of_reach, leeway
 from fedeffect.disclosure.small_cells import is_small, rounded
 from fedeffect.exact.maths import Floats, floats
-from fedeffect.exact.random import Keys
+from fedeffect.exact.random import Keys, hash64, mix
 from fedeffect.exact.rows import unpack
 from fedeffect.messages.cohort.criteria import MOST_CRITERIA
 from fedeffect.messages.layout import MASKED
@@ -23,7 +23,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, OnTreatment, Question
-from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision
+from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision, whole_patients
 
 _LEADING_ROWS = 1 << 14  # a uniform sample, which shows how a column of times is rounded
 
@@ -157,9 +157,38 @@ def first_rows(keys: Keys) -> Mask:
     return first
 
 
+def in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
+    """The rows that meet the cohort's criteria, less those beyond `rows_per_patient`."""
+
+    def eligible(start: int, stop: int) -> Mask:
+        everyone = np.ones(min(stop, table.rows) - start, bool)
+        return truth(question.cohort, table, start, stop).holds if question.cohort else everyone
+
+    if not question.rows_per_patient or start >= min(stop, table.rows):
+        return eligible(start, stop)
+    first, last = whole_patients(table, start, stop)
+    sampled = _sampled(eligible(first, last), table.keys(first, last), question.rows_per_patient)
+    return sampled[start - first : stop - first]
+
+
+def _sampled(eligible: Mask, keys: Keys, most: int) -> Mask:
+    """At most so many of each patient's eligible rows, evenly spaced from a random start.
+
+    Her like rows lie together, so the leading ones would not be a fair sample.
+    """
+    rows = np.flatnonzero(eligible)
+    starts = np.flatnonzero(first_rows(keys[rows]))
+    counts = np.diff(starts, append=len(rows))
+    count, rank = counts.repeat(counts), np.arange(len(rows)) - starts.repeat(counts)
+    offset = (mix(keys[rows], hash64("rows per patient")) % count.astype(np.uint64)).astype(np.int64)
+    sampled = np.zeros(len(eligible), bool)
+    sampled[rows] = (rank * most + offset) % count < most
+    return sampled
+
+
 def select(question: Question, table: Table, start: int, stop: int) -> Selection:
     treated, assigned = truth(question.treatment, table, start, stop)
-    eligible = truth(question.cohort, table, start, stop).holds if question.cohort else np.ones_like(treated)
+    eligible = in_cohort(question, table, start, stop)
     passed = (eligible, eligible & assigned, eligible & assigned)
     if question.outcome_type == "continuous":
         values = table.read(question.outcome, start, stop)

@@ -79,6 +79,15 @@ class OutcomeBounds(msgspec.Struct, frozen=True):
     cut_at_most: int
 
 
+class RowLimit(msgspec.Struct, frozen=True):
+    """The most rows for which one patient counts: as the study stated, or as the privacy noise allows."""
+
+    most: int
+    source: Literal["study", "privacy"]
+    has_repeats: bool
+    """Whether any patients are known, or were stated, to have several rows."""
+
+
 class SecondaryOutcome(msgspec.Struct, frozen=True):
     """A `simultaneous` range holds at 95% together with those of all the study's other outcomes."""
 
@@ -498,6 +507,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     calibration: Calibration | UnsetType = UNSET
     opening: str | UnsetType = UNSET  # SHA-256 of what opens the sealed summaries, if there are any
     outcome_bounds: OutcomeBounds | UnsetType | None = UNSET
+    rows_per_patient: RowLimit | UnsetType = UNSET
 
     def encode(self) -> bytes:
         """The canonical bytes, which are JSON."""

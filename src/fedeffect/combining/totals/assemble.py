@@ -12,6 +12,7 @@ from fedeffect.combining.totals.attrition import attrition, exclusions
 from fedeffect.combining.totals.coding import coding_check, miscoded_outcomes, odd_covariates
 from fedeffect.combining.totals.contrasts import contrasts
 from fedeffect.combining.totals.controls import Controls, sensitivity
+from fedeffect.combining.totals.limits import row_limit
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
 from fedeffect.combining.totals.proxies import proxy_diagnostics
@@ -130,6 +131,7 @@ def combine(
         omissions=(*omissions, *(Omission(f"table_one.{name}", tuple(odd[name])) for name in odd)),
         site_choice=question.sites,
         outcome_bounds=cut.bounds() if cut else None,
+        rows_per_patient=row_limit(question, network.plan),
     )
 
 

@@ -12,7 +12,7 @@ from fedeffect.combining.estimate.types import (
 from fedeffect.combining.totals.counts import least_shown, shown
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.exact.maths import total
-from fedeffect.messages.cohort.criteria import STEPS, criteria
+from fedeffect.messages.cohort.criteria import ROW_LIMIT, STEPS, criteria
 from fedeffect.messages.score import sealed
 from fedeffect.study.model import Question
 
@@ -30,9 +30,10 @@ def by_criterion(
 
     `excluded` has the rows that fail each criterion and those with a blank, with noise of this `variance`. A
     shortfall beyond that noise gets a line to itself, and any other difference goes to the largest count.
+    With `rows_per_patient`, that line is the rows beyond the limit.
     """
     conditions = criteria(question)
-    if not conditions:
+    if not (conditions or question.rows_per_patient):
         return ()
     outside = lost_at[0]
     counts = excluded.flatten()
@@ -47,7 +48,8 @@ def by_criterion(
     for condition, (failed, blank) in zip(conditions, counts.reshape(-1, 2).tolist(), strict=True):
         left -= failed + blank
         found.append(Criterion(condition, failed, blank, left))
-    return (*found, *[Criterion(None, unplaced, 0, left - unplaced)] * (unplaced > 0))
+    rest = f"{ROW_LIMIT}{question.rows_per_patient}" if question.rows_per_patient else None
+    return (*found, *[Criterion(rest, unplaced, 0, left - unplaced)] * (unplaced > 0))
 
 
 def steps(rows: int, lost: Sequence[int | None]) -> tuple[Attrition, ...]:
@@ -97,9 +99,11 @@ def unassigned(reading: Reading) -> float:
 
 def exclusions(question: Question, reading: Reading) -> tuple[Criterion, ...]:
     excluded = reading.totals.part("excluded")
-    if excluded is None or not excluded.values.size:
-        return ()
+    if excluded is None:  # a cohort with no criteria may still have a limit on rows
+        lost = reading.totals.part("lost")
+        none = np.zeros(0, np.int64)
+        return by_criterion(question, attrition(reading), none, 0.0, lost.min_cell) if lost else ()
     counts = shown(excluded.values, excluded.variances, excluded.min_cell)
     return by_criterion(
-        question, attrition(reading), counts, float(excluded.variances.max()), excluded.min_cell
+        question, attrition(reading), counts, float(excluded.variances.max(initial=0.0)), excluded.min_cell
     )

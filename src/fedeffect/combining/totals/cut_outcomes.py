@@ -65,10 +65,8 @@ class Cut:
         low, high = self.outcome.bounds
         meaning = "Every figure is for the outcome so limited."
         if self.outcome.bounds_from == "profile":
-            where = "add" if is_main else "make it a study's `outcome`, and add"
-            meaning = (
-                f"The intervals allow for that. To narrow them, {where} `outcome_bounds = [lowest, highest]`."
-            )
+            key = "outcome_bounds" if is_main else f"secondary_bounds.{name}"
+            meaning = f"The intervals allow for that. To narrow them, add `{key} = [lowest, highest]`."
         how_many = f"about {patients:,.0f}" if self._may_show(patients) else "a few"
         yield (
             f"For {how_many} patients, {name!r} lies outside {low:g} to {high:g} and counts as "

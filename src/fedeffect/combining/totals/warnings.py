@@ -7,6 +7,7 @@ from msgspec import UNSET
 
 from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, Site
 from fedeffect.combining.totals.attrition import unassigned
+from fedeffect.combining.totals.limits import bounds_warnings, row_warnings
 from fedeffect.combining.totals.network import Network
 from fedeffect.exact.maths import total
 from fedeffect.study.model import Question
@@ -87,7 +88,9 @@ def _by_subgroups(network: Network) -> Iterator[str]:
 def _cut(network: Network) -> Iterator[str]:
     for place, name in enumerate(continuous_outcomes(network.request.question)):
         if cut := network.everyone.cut(place):
-            yield from cut.warnings(name, is_main=place == 0)
+            seen = [*cut.warnings(name, is_main=place == 0)]
+            yield from seen or bounds_warnings(name, cut.bounds(), is_main=place == 0)
+    yield from row_warnings(network.request.question, network.plan)
 
 
 def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:

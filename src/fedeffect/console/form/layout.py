@@ -214,6 +214,10 @@ def _flat() -> list[Section]:
         _TRIM,
         _column("cluster", "Cluster", "A column such as the ward, if treatment is decided for whole groups."),
         Field("outcome_bounds", "Bounds on an outcome that is a number", "Such as 0 to 30."),
+        Field("secondary_bounds", "Bounds on secondary outcomes", within=(Field("value", "Bounds"),)),
+        Field(
+            "rows_per_patient", "Most rows for which a patient counts", "A higher limit brings more noise."
+        ),
         _DERIVED,
     )
     modifiers = _column("modifiers", "Effect modifiers", f"Each must be a covariate. {_MODIFIERS}")

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from fedeffect.combining.estimate.types import Estimate, SecondaryOutcome
 from fedeffect.console import wording
+from fedeffect.console.paper.limits import row_limit
 from fedeffect.console.wording import CONTRIBUTED, POPULATIONS, RATIOS, Scale, plural
 from fedeffect.study.model import Study
 from fedeffect.wire.shown import Publication, Shown
@@ -55,6 +56,8 @@ class Paper:
 
     @property
     def endpoint(self) -> str:
+        if bounds := self.estimate.outcome_bounds:
+            return f"{self.outcome} ({wording.bounds(bounds.low, bounds.high)})"
         if not self.estimate.survival:
             return self.outcome
         return f"{self.outcome} within {self.estimate.survival.curve[-1].time:g} {self.time_unit}"
@@ -62,7 +65,9 @@ class Paper:
     def question(self) -> str:
         whom = POPULATIONS[self.estimate.estimand or "ate"]
         trimmed = ", after trimming" if self.estimate.trimming else ""
-        return f"The effect of {self.treated} versus {self.control} on {self.endpoint}, {whom}{trimmed}"
+        rows = row_limit(self.estimate)
+        effect = f"The effect of {self.treated} versus {self.control} on {self.endpoint}"
+        return f"{effect}, {whom}{trimmed}{rows and f', counting {rows}'}"
 
     @property
     def is_risk_unknown(self) -> bool:

@@ -4,8 +4,10 @@ from collections import Counter
 from dataclasses import replace
 
 from fedeffect.console.exhibits import Exhibit, TextTable, is_figure
-from fedeffect.console.paper import checks, effects, patients, sites
+from fedeffect.console.paper import checks, effects, limits, patients, sites
 from fedeffect.console.paper.answer import Paper
+
+_WITHOUT_EFFECTS = ("diagnostics", "omissions", "site-checks", "transfer")
 
 
 def sections(paper: Paper) -> dict[str, dict[str, Exhibit]]:
@@ -19,7 +21,12 @@ def sections(paper: Paper) -> dict[str, dict[str, Exhibit]]:
             kind = "Figure" if is_figure(exhibit) else "Table"
             numbers[kind] += 1
             title = f"{kind} {numbers[kind]}. {exhibit.title}"
-            found.setdefault(heading, {})[name] = replace(exhibit, title=title)
+            notes = [*exhibit.notes]
+            if heading != "Patients" and name not in _WITHOUT_EFFECTS:
+                notes += limits.notes(
+                    paper.estimate, paper.outcome, of_every_outcome=name.endswith("outcomes")
+                )
+            found.setdefault(heading, {})[name] = replace(exhibit, title=title, notes=notes)
     return found
 
 

@@ -86,6 +86,12 @@ def _design(paper: Paper, study: Study, cite: References) -> Iterator[str]:
             f"Outcomes outside {bounds.low:g} to {bounds.high:g} were set to the nearer bound, which changed "
             f"those of at most {plural(bounds.cut_at_most, 'patient')}."
         )
+    if (limit := estimate.rows_per_patient) and not estimate.omop:
+        most = plural(limit.most, "record")
+        if limit.source == "study":
+            yield f"A patient with more than {most} counted for a random sample of so many."
+        else:
+            yield f"For privacy, no patient counted for more than about {most}."
 
 
 def _estimation(paper: Paper, study: Study, cite: References) -> Iterator[str]:

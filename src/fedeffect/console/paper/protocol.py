@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from fedeffect.console.wording import POPULATIONS, coverage_rule
+from fedeffect.console.wording import POPULATIONS, bounds, coverage_rule, row_limit
 from fedeffect.study.model import Study
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.sections import as_set, set_in_words
@@ -48,6 +48,11 @@ def _sentences(study: Study) -> Iterator[tuple[str, str]]:
         yield "Causal contrast", f"Patients whose propensity is outside {low:g} to {high:g} are left out."
     if study.secondary_outcomes:
         yield "Outcomes", f"Secondary: {', '.join(study.secondary_outcomes)}."
+    for name in (study.outcome, *(study.secondary_outcomes or ())):
+        if stated := study.bounds_of(name):
+            yield "Outcomes", f"Values of {name} are {bounds(*stated)}."
+    if study.rows_per_patient:
+        yield "Eligibility", f"We keep {row_limit(study.rows_per_patient)}, at random."
     if study.negative_controls:
         yield "Outcomes", f"Negative controls: {', '.join(study.negative_controls)}."
     if study.modifiers:

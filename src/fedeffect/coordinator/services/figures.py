@@ -37,6 +37,13 @@ class _Outcome(msgspec.Struct):
     arms: _Arms | None
     calibrated_risk_ratio: study_api.Span | None = None
     calibrated_hazard_ratio: study_api.Span | None = None
+    outcome_bounds: study_api.Bounds | None = None
+
+
+class _RowLimit(msgspec.Struct):
+    most: int
+    source: str
+    has_repeats: bool
 
 
 class _Headline(msgspec.Struct):
@@ -54,6 +61,8 @@ class _Headline(msgspec.Struct):
     arms: _Arms
     negative_controls: dict[str, study_api.Span | None]
     secondary_outcomes: dict[str, _Outcome] = {}
+    outcome_bounds: study_api.Bounds | None = None
+    rows_per_patient: _RowLimit | None = None
 
 
 def of_counts(content: bytes) -> study_api.Figures:
@@ -73,6 +82,7 @@ def of_counts(content: bytes) -> study_api.Figures:
 
 def of_estimate(content: bytes, digest: str, outcome: str) -> study_api.Figures:
     headline = msgspec.json.decode(content, type=_Headline)
+    limit = headline.rows_per_patient
     return study_api.Figures(
         rows=headline.rows,
         contributed=sum(site.status in ("included", "discordant") for site in headline.sites),
@@ -86,6 +96,7 @@ def of_estimate(content: bytes, digest: str, outcome: str) -> study_api.Figures:
         hazard_ratio=headline.estimands.hazard_ratio,
         outcome_type=headline.outcome_type,
         outcomes=tuple(_outcomes(headline, outcome)),
+        rows_per_patient=limit.most if limit and (limit.has_repeats or limit.source == "study") else None,
     )
 
 
@@ -98,6 +109,7 @@ def _outcomes(headline: _Headline, outcome: str) -> Iterator[study_api.OutcomeFi
         headline.arms,
         headline.sensitivity.calibrated_risk_ratio,
         headline.sensitivity.calibrated_hazard_ratio,
+        headline.outcome_bounds,
     )
     for name, each in {outcome: main, **headline.secondary_outcomes}.items():
         yield study_api.OutcomeFigures(
@@ -110,6 +122,7 @@ def _outcomes(headline: _Headline, outcome: str) -> Iterator[study_api.OutcomeFi
             calibrated_hazard_ratio=each.calibrated_hazard_ratio,
             treated=each.arms.treated if each.arms else None,
             control=each.arms.control if each.arms else None,
+            outcome_bounds=each.outcome_bounds,
         )
     for name, effect in headline.negative_controls.items():
         yield study_api.OutcomeFigures(outcome=name, role="negative_control", effect=effect)

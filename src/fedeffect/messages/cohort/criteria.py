@@ -12,6 +12,9 @@ MOST_CRITERIA = 32
 """A site keeps two bits a row for each of a cohort's AND terms, so their number is capped, by judgement. Any
 further ones count with the last."""
 
+ROW_LIMIT = "rows_per_patient = "
+"""Begins the name of the last criterion, in a study that has that key."""
+
 _BROKEN_RULES = {
     None: "Other criteria, with too few at any site to place",
     columns.ONE_DRUG: "Started both drugs on day 0",
@@ -22,6 +25,8 @@ _BROKEN_RULES = {
 
 
 def cause_of_loss(criterion: str | None) -> str:
+    if criterion and criterion.startswith(ROW_LIMIT):
+        return f"Beyond a patient's limit of {criterion.removeprefix(ROW_LIMIT)}"
     return _BROKEN_RULES.get(criterion, f"Did not meet {criterion}")
 
 

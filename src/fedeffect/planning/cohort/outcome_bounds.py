@@ -136,17 +136,15 @@ def agree_outcome(
         declared = None
     if seen is None and declared is None and column.mean:  # nearly everyone's value is then the only scale
         seen = rounded_outwards(column.mean - abs(column.mean), column.mean + abs(column.mean))
-    if place == 0 and question.outcome_bounds:
-        chosen: tuple[Bounds, BoundsSource] | None = question.outcome_bounds, "study"
+    if stated := question.bounds_of(column.name):
+        chosen: tuple[Bounds, BoundsSource] | None = stated, "study"
     else:
         chosen = _chosen(declared, seen)
     if chosen is None:
-        remedy = (
-            "Add" if place == 0 else "Give it a `range` in the dictionary. Or make it the `outcome`, and add"
-        )
+        key = f"secondary_bounds.{column.name}" if place else "outcome_bounds"
         raise StudyError(
-            f"Too few patients differ in the outcome {column.name!r} to tell how far it can go. {remedy} "
-            "`outcome_bounds = [lowest, highest]` to the study, with the range of its true values."
+            f"Too few patients differ in the outcome {column.name!r} to tell how far it can go. Add "
+            f"`{key} = [lowest, highest]` to the study, with the range of its true values."
         )
     (low, high), source = chosen
     centre = min(max(column.mean, low), high)
