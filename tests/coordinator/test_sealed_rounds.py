@@ -11,7 +11,7 @@ from fedeffect.coordinator.scheduling.openings import KEYS_LOST
 from fedeffect.coordinator.scheduling.rounds import BAD_ENVELOPES
 from fedeffect.wire.committee import Committee, EnvelopeKey, circumstances
 from tests.coordinator.sealed_toy import Draws, Keys, SealedCompute, SealingSite, is_near
-from tests.coordinator.toy import ToyCompute, ToySite, chunks, key_of
+from tests.coordinator.toy import UNLIKE_ROWS, ToyCompute, ToySite, chunks, key_of
 from tests.simulation.loop import now
 
 ROWS = {"s1": 1000, "s2": 900, "s3": 100, "s4": 100}
@@ -262,15 +262,13 @@ def test_a_holder_that_is_paused_between_its_two_shares_costs_little_time(simula
         assert now() - paused[0] < 3
 
 
-def test_a_study_returns_to_a_first_plan_whose_sites_have_gone(simulated):
+def test_sealed_answers_stand_though_their_site_has_gone(simulated):
     @simulated
     async def _(net):
         await start(net, {"s1": 1000, "s2": 1000, "s3": 1000})
         study = await waiting_for(net, "s3")
-        net.sites["s3"].holds = False
-        while (study, "profile") not in net.sites["s3"].answered:
-            await asyncio.sleep(0.01)
         net.sites["s1"].stop()
+        net.sites["s3"].holds = False
         await version(net, study, 1)
         assert await batches(net, study) == [("s1 s2 s3", 1)]
         assert net.sites["s1"].answered.count((study, "score")) == 1
@@ -285,7 +283,7 @@ def test_a_second_plan_that_repeats_a_request_has_the_usual_noise(simulated, mon
 
     @simulated
     async def _(net):
-        await start(net, {"s1": 1000, "s2": 1000, "s3": 1000})
+        await start(net, {"s1": 1000, "s2": 1000, "s3": UNLIKE_ROWS})
         study = await waiting_for(net, "s3")
         net.sites["s3"].holds = False
         await version(net, study, 1)
@@ -295,7 +293,7 @@ def test_a_second_plan_that_repeats_a_request_has_the_usual_noise(simulated, mon
             for batch, repeat in opened.items()
             if "s3" in batch.sites
         ]
-        assert whole == [0, 0]
+        assert whole == [0, 0, 0]  # Score under each plan, and the second's fit
 
 
 def test_sites_are_not_blamed_for_a_key_that_is_not_yet_in_the_ledger(simulated):

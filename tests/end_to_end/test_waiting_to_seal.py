@@ -16,7 +16,6 @@ from tests.site.harness import patients
 
 STUDY = 'treatment = "drug"\noutcome = "died"\noutcome_type = "binary"\ncovariates = ["age", "lab"]\n'
 LARGE = ["east", "north", "south"]
-"""With only two, the study would be planned again for the small site, which asks them all anyway."""
 
 
 def test_a_site_with_six_treated_patients_waits_until_it_can_seal(tmp_path):

@@ -61,7 +61,7 @@ class Coordinator:
         )
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         seats = Seats(ledger, key_pair, kept_seat)
-        opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster, self.gossip)
+        opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster)
         stages = Stages(ledger, compute, opener, ledger_cache.roster)
         self.components = Components(
             settings,

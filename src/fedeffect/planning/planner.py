@@ -38,6 +38,8 @@ class _Standing(msgspec.Struct, frozen=True):
     dated: tuple[int, ...] = ()
     outcome_in_tables: Number | None = None
     concept_names: tuple[ConceptName, ...] = ()
+    people: dict[str, int] = {}
+    """Of each OMOP site that was heard, if any was not."""
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
@@ -64,6 +66,9 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     standing = replace(standing, dated=dated)
     if question.is_omop:
         standing = replace(standing, concept_names=registered.chosen_by(question).concept_names())
+        if unheard:
+            heard = chosen.sites.keys() - registered.unheard
+            standing = replace(standing, people={name: chosen.sites[name].rows for name in sorted(heard)})
     if question.outcome_type == "continuous" and (whole := chosen.agreed(question.outcome, measured=True)):
         assert isinstance(whole.column, Number)
         standing = replace(standing, outcome_in_tables=whole.column)
@@ -88,9 +93,10 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     treated = sum(int(summaries[site].arrays["rows"][1]) for site in sizes)
     # A site that has not answered is taken to have as large a share of its table in the cohort as the others.
     outside = sum(max(int(summaries[site].arrays["attrition"][0]), 0) for site in sizes)
-    unheard = sum(site.rows for site in standing.unheard) * rows / (rows + outside)
-    if header.question.is_omop:  # its table is only those who have a day 0
-        unheard = len(standing.unheard) * rows / max(len(sizes), 1)
+    in_tables = rows + outside
+    if header.question.is_omop:  # whose attrition begins with those who have a day 0
+        in_tables = max(sum(standing.people.get(site, 0) for site in sizes), rows)
+    unheard = sum(site.rows for site in standing.unheard) * rows / in_tables
     return pooled.begin(header, sizes, unheard, (treated + 1) / (rows + 2), standing.concept_names)
 
 

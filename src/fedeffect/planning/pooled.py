@@ -66,6 +66,7 @@ class _Memory:
     treated_share: float
     concept_names: tuple[ConceptName, ...]  # until the sparse model has taken what it needs
     indicators: tuple[int, ...]  # the subgroups that need models of their own
+    fitted_by: tuple[str, ...] | None = None  # the sites that have answered every round of the sparse stage
     sparse_model: SparseModel | None = None
     screening: sparse.State | None = None
     learning: pipeline.State | None = None
@@ -109,7 +110,9 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     header = header_of(step.request)
     memory = from_message(step.memo, _MEMO, _Memory)
     if memory.screening is not None:
-        return _sparse_step(header, memory, sparse.advance(memory.screening, step.totals))
+        earlier = summaries if memory.fitted_by is None else memory.fitted_by
+        heard = dataclasses.replace(memory, fitted_by=tuple(sorted(summaries.keys() & earlier)))
+        return _sparse_step(header, heard, sparse.advance(memory.screening, step.totals))
     if memory.learning is not None:
         spoken = {}
         for site in memory.learning.request.speakers:
@@ -209,7 +212,7 @@ def _sparse_step(header: Header, memory: _Memory, state: sparse.State | SparseMo
         return Step("learn", header.request(state.request.message()), memo=memo)
     model = named(state, memory.concept_names) if len(state.checked) else None
     memory = dataclasses.replace(memory, concept_names=(), sparse_model=model, screening=None)
-    return _first_learning(header, memory)
+    return _first_learning(replace(header, fitted_by=memory.fitted_by or ()), memory)
 
 
 def _first_learning(header: Header, memory: _Memory) -> Step:

@@ -45,6 +45,9 @@ _SURE = 3.0
 _MOST_GROWTH = 9.0
 """Sites that missed the Census may yet be scored, so the plan allows for up to so many times the rows that
 were counted. An estimate without them then has noise of up to 0.6 of its sampling error."""
+_RICHER, _MOST_ROOM = 5.0, 2.0
+"""Such sites may have so many times the others' share of a subgroup, or of an outcome's events. The most room
+for that widens those intervals by 2%: journal/answers-stand.md."""
 _LEAST_ROWS = 11.0
 _RESTATED: tuple[Estimand, ...] = ("att", "overlap")
 
@@ -78,6 +81,7 @@ def score_plan(
     noise = float(counted.variances("beyond").max(initial=0.0))
     encoding, spreads = with_wider_bounds(header, counted.sums("beyond"), noise, everyone)
     growth = min(max(growth, 1.0), _MOST_GROWTH)
+    (room,) = tidy([min(1 + (_RICHER - 1) * (1 - 1 / growth), _MOST_ROOM)])
 
     def population(
         arms: Floats, subgroup: int | None = None, estimand: Estimand = question.whom
@@ -112,6 +116,7 @@ def score_plan(
         tuple(outcomes),
         rows_each=rows_each,
         repeats=repeats,
+        room=room if room > 1 and not header.groups else UNSET,
         rows_in_cluster=in_cluster,
         has_competing=bool(question.follow_up and question.follow_up.competing),
         unexplained=_unexplained(question, models, counted, spreads[0]),

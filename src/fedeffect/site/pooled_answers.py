@@ -29,11 +29,13 @@ from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.learner.site.sparse import answers as sparse_learning
 from fedeffect.learner.site.sparse.doubts import WithDoubts
 from fedeffect.learner.site.sparse.history import CohortHistory
+from fedeffect.learner.site.sparse.own_steps import with_own_steps
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages import layout, pooled
 from fedeffect.messages.gaps import halvings
 from fedeffect.messages.learner import subgroup_models
 from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.regressions import problem_of
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
@@ -91,7 +93,12 @@ def answer(
         if compiled is not None:
             source = CohortHistory(encoded, compiled.history, encoded.table_rows, _name(request, encoded))
         model = SparseModel.of(request)
-        learned_from = Scored.of(model, source) if model and source else encoded
+        learned_from: Cohort = encoded
+        if model and source:
+            learned_from = scored = Scored.of(model, source)
+            if site not in header.fitted_by:
+                problem = problem_of(for_models.question, header.encoding, header.question.whom)
+                learned_from = with_own_steps(scored, model, source, problem)
         cohort = _Rows(
             encoded,
             header.question,

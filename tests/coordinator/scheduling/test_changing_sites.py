@@ -268,24 +268,6 @@ def test_a_variant_does_not_wait_for_a_main_study_that_only_waits(simulated):
         assert (await net.analyst.until(variant.id, within_s=20)).state == "published"
 
 
-@pytest.mark.parametrize(
-    "sites",
-    [FIVE | {"s3": {"rows": 3000}}, {"s1": {"rows": 5000}, "s2": {"rows": 5000}, "s3": {"rows": 900}}],
-)
-def test_a_study_is_planned_again_for_a_site_that_matters_and_is_back_in_time(simulated, sites):
-    @simulated
-    async def _(net):
-        await net.start(sites)
-        await net.analyst.until(calm := await net.analyst.submit("calm"))
-        net.sites["s3"].stop()
-        study = await net.analyst.submit("k")
-        await waiting_in_score(net, study, "s3")
-        net.sites["s3"].start()
-        status = await net.analyst.until(study)
-        assert (status.versions, status.missed_planning) == (1, ())
-        assert await net.analyst.result(study) == await net.analyst.result(calm)
-
-
 def test_nobody_waits_for_a_site_that_has_said_that_it_cannot_contribute(simulated):
     @simulated
     async def _(net):

@@ -14,9 +14,10 @@ from fedeffect.wire.api import PROTOCOL
 from fedeffect.wire.site_api import Enquiry, Poll, Refusal
 from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score, withdraw
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT
-from tests.coordinator.toy import UNLIKE_ROWS, ToyCompute, key_of
+from tests.coordinator.toy import UNLIKE_ROWS, ToyCompute, ToySite, key_of
 
 SITES = FIVE | {"unlike": {"rows": UNLIKE_ROWS}}
+DECLINED = Refusal(status="declined", reason="It may not.")
 
 
 def is_closed(status):
@@ -85,7 +86,7 @@ def test_a_later_version_is_that_of_a_study_with_no_fault_and_leaves_no_working_
         assert (status.versions, status.missed_planning, status.reason) == (2, (), None)
         await asyncio.sleep(30)
         stages = records.stages_of(await net.driver_of(study).run.ledger.view(), study)
-        requests = {stage.working.round.request for stage in stages if not stage.working.round.final}
+        requests = {each.request for stage in stages if (each := stage.working.round) and not each.final}
         assert not any(requests & machine.files.keys() for machine in net.world.machines.values())
         assert await steps_received(net, "unlike") == ["score", "profile", "fit", "score"]
         assert await net.analyst.result(study, 1) == first
@@ -203,9 +204,6 @@ def test_a_contributor_is_told_to_keep_its_table_until_the_study_closes(simulate
         assert (work.finished, work.revisable) == ((study,), ())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="H24: a new plan waits for the site that it is for"
-)
 def test_a_slow_site_that_needs_a_new_plan_does_not_hold_a_study_past_wait_s(simulated):
     @simulated
     async def _(net):
@@ -214,6 +212,65 @@ def test_a_slow_site_that_needs_a_new_plan_does_not_hold_a_study_past_wait_s(sim
         study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 100})
         await asyncio.sleep(110)
         assert (await net.analyst.status(study)).state == "published"
+        status = await net.analyst.until(study, is_closed, within_s=400)
+        assert (status.versions, status.missed_planning) == (2, ())
+
+
+def test_once_wait_s_is_over_the_others_answers_are_published_before_the_new_plan(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        for name in ("s1", "unlike"):
+            net.sites[name].stop()
+        study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 30})
+        await waiting_in_score(net, study, "s1", "unlike")
+        net.sites["s2"].stop()
+        net.sites["unlike"].start()
+        await net.analyst.until(study, within_s=31)
+        first = await net.analyst.result(study)
+        assert {each["site"]: each["reason"] for each in first["bystanders"]} == {
+            "s1": rounds.ABSENT,
+            "unlike": rounds.UNSUITED,
+        }
+        for name in ("s1", "s2"):
+            net.sites[name].start()
+        await net.analyst.until(study, is_closed)
+        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
+
+
+class DeclinesToFit(ToySite):
+    async def _answer(self, task):
+        self.refusal = DECLINED if (self.name, task.step) == ("unlike", "fit") else None
+        await super()._answer(task)
+
+
+@pytest.mark.parametrize("rule", [{}, {"coverage": LENIENT}])
+def test_a_study_ends_though_no_plan_suits_a_site_that_always_declines_a_round(simulated, rule):
+    """The outside case short_courses_replan_for_ever, with its cause forced."""
+
+    @simulated
+    async def _(net):
+        await net.start(SITES, DeclinesToFit)
+        status = await net.analyst.until(await net.analyst.submit("k", **rule), is_closed)
+        assert (status.state, status.versions) == (("published", 1) if rule else ("failed", 0))
+        assert status.reason == rounds.never_suited(["unlike"], ["arms"])
+        assert net.sites["s2"].answered.count((status.study, "score")) == (5 if rule else 3)
+
+
+def test_sites_that_take_turns_to_miss_a_plan_cannot_fail_a_study(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE | {name: {"rows": UNLIKE_ROWS} for name in "abc"})
+        net.sites["a"].stop()
+        study = await net.analyst.submit("k")
+        for returns, leaves in ("ab", "bc"):
+            await waiting_in_score(net, study, returns)
+            net.sites[leaves].stop()
+            net.sites[returns].start()
+        await asyncio.sleep(60)
+        net.sites["c"].start()
+        status = await net.analyst.until(study)
+        assert (status.state, status.missed_planning) == ("published", ())
 
 
 def test_an_outage_of_every_site_does_not_skip_a_round_that_asks_only_some(simulated):

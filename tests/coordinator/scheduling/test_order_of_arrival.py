@@ -157,7 +157,9 @@ def test_a_study_that_a_tiny_site_cannot_save_does_not_wait_for_it(simulated):
         assert status.state == "failed" and "lacks: No x." in status.reason
 
 
-def test_a_first_plan_that_has_published_can_be_totalled_again(simulated):
+def test_a_version_with_a_site_that_answered_only_score_and_left_can_be_totalled_again(simulated):
+    """The outside case first_plan_loses_envelopes, now that such a site needs no second plan."""
+
     @simulated
     async def _(net):
         await start(net, {"s1": 1000, "s2": 1000, "s3": 1000, "leaving": 100, "late": 100})
@@ -166,7 +168,7 @@ def test_a_first_plan_that_has_published_can_be_totalled_again(simulated):
         study = await net.analyst.submit("key", coverage=SOME | {"required": ["s3"]})
         await asyncio.sleep(10)
         net.sites["s3"].holds = False
-        while (study, "profile") not in net.sites["s3"].answered:
+        while (study, "score") not in net.sites["s3"].answered:
             await asyncio.sleep(0.01)
         net.sites["s3"].stop()
         await version(net, study, 1)

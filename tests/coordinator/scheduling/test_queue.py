@@ -12,7 +12,7 @@ from fedeffect.coordinator.scheduling.admission import admit
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.wire import api, study_api
-from tests.coordinator.toy import STUDY, Analyst, ToySite
+from tests.coordinator.toy import STUDY, UNLIKE_ROWS, Analyst, ToySite
 
 TWO = {name: {"rows": 1000} for name in ("s1", "s2")}
 
@@ -96,7 +96,7 @@ def test_the_backlog_of_a_site_that_returns_keeps_no_new_study_queued(simulated)
         await bob.until(study, lambda status: status.progress.step != "queued", within_s=1)
 
 
-@pytest.mark.parametrize("rows", [5000, 1500], ids=["waiting to plan", "to be planned again"])
+@pytest.mark.parametrize("rows", [5000, UNLIKE_ROWS], ids=["waiting to plan", "to be planned again"])
 def test_after_an_outage_the_backlog_keeps_to_its_places(simulated, rows):
     @simulated
     async def _(net):
@@ -109,7 +109,8 @@ def test_after_an_outage_the_backlog_keeps_to_its_places(simulated, rows):
         began = {study: cache.active[study].number for study in studies}
         async with asyncio.timeout(30):
             while cache.active:
-                most = max(most, sum(each.number > began[each.id] for each in cache.active.values()))
+                running = [each for each in cache.active.values() if not each.is_queued]
+                most = max(most, sum(each.number > began[each.id] for each in running))
                 await asyncio.sleep(0.02)
         assert most == 2
         assert len((await listed(net.analyst, state="published")).studies) == 8

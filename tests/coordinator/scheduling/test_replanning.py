@@ -1,19 +1,16 @@
-"""Planning again must never cost a study the answer that it already had. All times here are virtual."""
+"""An answer that was given stands, unless a late site needs a new plan. All times here are virtual."""
 
 import asyncio
 
 import pytest
 
-from fedeffect.coordinator.compute.interface import ComputeError
-from fedeffect.coordinator.state.answer_store import AnswerEntry
-from fedeffect.ledger import Unavailable
 from fedeffect.messages.protocol import UNFORESEEN
 from fedeffect.wire import site_api
 from tests.coordinator.scheduling.test_changing_sites import statuses, waiting_in_score
 from tests.coordinator.scheduling.test_coverage import FIVE, ONE_ARM
-from tests.coordinator.toy import ToyCompute
+from tests.coordinator.toy import UNLIKE_ROWS, ToyCompute
 
-SITES = FIVE | {"s1": {"rows": 3000}, "s3": {"rows": 3000}}
+SITES = FIVE | {"s1": {"rows": 3000}, "s3": {"rows": UNLIKE_ROWS}}
 DECLINED = site_api.Refusal(status="declined", reason="Its table has gone.")
 
 
@@ -55,69 +52,49 @@ def test_a_small_late_site_whose_values_the_plan_lacks_gets_a_second_plan(simula
         assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
 
 
-@pytest.mark.parametrize("step", ["profile", "fit"])
+@pytest.mark.parametrize(
+    "sites", [FIVE | {"s3": {"rows": 3000}}, {name: FIVE[name] for name in ("s1", "s2", "s3")}]
+)
 @pytest.mark.parametrize("fault", ["declines", "leaves", "holds"])
-def test_a_study_publishes_from_its_first_plan_if_the_second_loses_a_site(simulated, fault, step):
+def test_the_others_are_not_asked_again_for_a_large_late_site_that_the_plan_suits(simulated, sites, fault):
     @simulated
     async def _(net):
-        study, site = await waiting_for_s3(net), net.sites["s1"]
-        site.took_s = 0.4
-        net.sites["s3"].start()
-        await in_second_plan(net, study, step)
+        study, site = await waiting_for_s3(net, sites), net.sites["s1"]
         if fault == "leaves":
             site.stop()
         site.refusal, site.holds = DECLINED, fault == "holds"
-        status = await net.analyst.until(study)
+        net.sites["s3"].start()
+        status = await net.analyst.until(study, within_s=2)
         assert (status.state, status.closed, status.missed_planning) == ("published", True, ("s3",))
-        assert (await net.analyst.result(study))["summaries"].keys() == SITES.keys()
-        received = await net.analyst.call(lambda c: c.sites.received("s3", site_api.Enquiry()))
-        scored = [answer.summary for answer in received.answers if answer.note == "score"]
-        assert len(scored) == len(set(scored)) > 0
+        assert (await net.analyst.result(study))["summaries"].keys() == sites.keys()
+        assert net.sites["s3"].answered == [(study, "score")]
 
 
-@pytest.mark.parametrize("job", ["first", "next"])
-def test_a_study_publishes_from_its_first_plan_if_the_second_cannot_be_made(simulated, monkeypatch, job):
-    async def failing(*arguments):
-        raise ComputeError("singular")
-
+@pytest.mark.parametrize(
+    "sites", [FIVE | {"s3": {"rows": 3000}}, {name: FIVE[name] for name in ("s1", "s2", "s3")}]
+)
+def test_a_late_site_that_could_sway_the_others_is_not_refused_on_their_word(simulated, sites):
     @simulated
     async def _(net):
-        study = await waiting_for_s3(net)
-        with monkeypatch.context() as patch:
-            patch.setattr(ToyCompute, job, failing)
-            net.sites["s3"].start()
-            assert (await net.analyst.until(study)).state == "published"
+        study, site = await waiting_for_s3(net, sites), net.sites["s3"]
+        site.refusal = site_api.Refusal(status="not_estimable", reason="It is unlike the others.")
+        site.start()
+        while not site.answered:
+            await asyncio.sleep(0.001)
+        site.refusal = None
+        assert (await net.analyst.until(study)).missed_planning == ()
+        assert (await net.analyst.result(study))["summaries"].keys() == sites.keys()
 
 
-def test_a_site_is_told_of_a_summary_that_it_sent_afresh_once_the_first_plan_was_resumed(
-    simulated, monkeypatch
-):
-    async def failing(*arguments):
-        raise ComputeError("singular")
-
-    async def waiting(*arguments):
-        raise Unavailable("the coordinators are changing")
-
+def test_a_site_is_told_once_of_a_refusal_that_stood_through_a_new_plan(simulated):
     @simulated
     async def _(net):
-        async def ask_again(coordinator):
-            active = await coordinator.components.ledger_cache.current(study)
-            assert active.stage.resumed
-            coordinator.components.answer_store.settle(AnswerEntry(active.key, "s1", None, 1))
-
-        study = await waiting_for_s3(net)
-        with monkeypatch.context() as patch:
-            patch.setattr(ToyCompute, "first", failing)
-            patch.setattr(ToyCompute, "combine", waiting)
-            net.sites["s3"].start()
-            await asyncio.sleep(20)
-            net.sites["s1"].rows += 1
-            await net.analyst.call(ask_again)
-            await asyncio.sleep(20)
+        study = await waiting_for_s3(net, SITES | {"s5": {"rows": 100, "refusal": DECLINED}})
+        net.sites["s5"].stop()
+        net.sites["s3"].start()
         await net.analyst.until(study)
-        received = await net.analyst.call(lambda c: c.sites.received("s1", site_api.Enquiry()))
-        scored = [answer.summary for answer in received.answers if answer.note == "score"]
-        assert len(scored) == len(set(scored)) == 2
+        received = await net.analyst.call(lambda c: c.sites.received("s5", site_api.Enquiry()))
+        assert len(received.answers) == len(net.sites["s5"].answered) == 3
 
 
 def test_a_site_that_the_second_plan_finds_unfit_is_not_published_from_the_first(simulated):
@@ -164,26 +141,11 @@ def test_a_site_with_no_patients_that_is_down_for_the_whole_second_plan_counts_f
         assert status.state == "published", status.reason
 
 
-def test_a_fault_that_a_second_plan_finds_midway_is_not_forgotten_when_it_is_given_up(simulated):
-    @simulated
-    async def _(net):
-        study, site = await waiting_for_s3(net), net.sites["s1"]
-        site.took_s = 0.4
-        net.sites["s3"].start()
-        await in_second_plan(net, study, "fit")
-        site.refusal, site.answered = ONE_ARM, []
-        while (study, "fit") not in site.answered:
-            await asyncio.sleep(0.001)
-        site.stop()
-        status = await net.analyst.until(study)
-        assert status.state == "failed" and ONE_ARM.reason in status.reason
-
-
 @pytest.mark.parametrize("fault", ["declines", "leaves"])
 def test_a_site_that_told_the_first_plan_its_small_cohort_still_counts_at_that(simulated, fault):
     @simulated
     async def _(net):
-        await net.start(SITES | {"s5": {"rows": 20_000}})
+        await net.start(SITES | {"s3": {"rows": 3000}, "s5": {"rows": 20_000}})
         net.sites["s3"].stop()
         (site := net.sites["s5"]).rows = 100  # its cohort, in the table that it has registered
         study = await net.analyst.submit("k", coverage={"min_patient_share": 0.8, "wait_s": 0})

@@ -132,8 +132,8 @@ def test_a_site_that_is_still_sending_at_the_analysts_time_is_added_later(simula
         assert (await net.analyst.until(study, lambda status: status.closed)).versions == 2
 
 
-@pytest.mark.parametrize(("returns_s", "missed"), [(30, ()), (57, ("large",))])
-def test_a_study_is_planned_again_only_if_there_is_time(simulated, returns_s, missed):
+@pytest.mark.parametrize("returns_s", [30, 57])
+def test_a_large_site_that_returns_before_wait_s_is_in_the_first_version(simulated, returns_s):
     @simulated
     async def _(net):
         await net.start({name: {"rows": 1000, "took_s": 2} for name in FIVE} | {"large": {"rows": 3000}})
@@ -142,8 +142,8 @@ def test_a_study_is_planned_again_only_if_there_is_time(simulated, returns_s, mi
         await asyncio.sleep(returns_s)
         net.sites["large"].start()
         status = await net.analyst.until(study)
-        assert (status.closed, status.missed_planning) == (True, missed)
-        assert now() - began < 60
+        assert (status.closed, status.missed_planning) == (True, ("large",))
+        assert now() - began < returns_s + 1
 
 
 def test_failing_sites_cost_one_study_seconds_and_the_next_almost_nothing(simulated, monkeypatch):

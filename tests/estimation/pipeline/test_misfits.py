@@ -4,20 +4,30 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from benchmarks.accuracy.omop.worlds import drawn
 from fedeffect.combining.totals.misfit import misfits
 from fedeffect.disclosure.sealing.totals import totals_of
-from fedeffect.local.inprocess import run_study
 from tests.estimation.pipeline.wards import BINARY, run, ward
 
 SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 365}}
 EVERYTHING = {"subgroups": {"old": "age >= 85"}, "secondary_outcomes": ["bleed"]}
 
 
-def site(seed, rows=3000, *, reluctance=0.0, age=65.0, bleeds=0.02, long_stays=0.0, days=730, stays=1):
+def site(
+    seed,
+    rows=3000,
+    *,
+    reluctance=0.0,
+    old_reluctance=0.0,
+    age=65.0,
+    bleeds=0.02,
+    long_stays=0.0,
+    days=730,
+    stays=1,
+):
     columns, random = ward(rows, seed, age), np.random.default_rng([*seed, 1])
     risk = columns["risk"]
     event, lost = random.exponential(700 * np.exp(-risk / 2)), random.exponential(900, rows).clip(max=days)
+    reluctance += old_reluctance * (columns["age"] >= 85)
     if stays > 1:
         columns["patient_id"] = np.arange(rows) // stays
     return columns | {
@@ -42,8 +52,9 @@ def judged(done, late):
 UNLIKE = [
     ("size", {}, {}, {"rows": 15_000}),
     ("arms", {"estimand": "att"}, {"reluctance": 4}, {}),
-    ("subgroups", EVERYTHING, {}, {"age": 78}),
-    ("events", BINARY | EVERYTHING, {}, {"bleeds": 0.1}),
+    ("subgroups", BINARY | EVERYTHING, {}, {"age": 90}),
+    ("subgroups", EVERYTHING | {"estimand": "att"}, {"old_reluctance": 3}, {}),
+    ("events", BINARY | EVERYTHING, {}, {"bleeds": 0.25}),
     ("rows", BINARY, {}, {"stays": 28}),
     ("bounds", {"cohort": "age >= 65"}, {}, {"long_stays": 0.15}),
     ("follow_up", SURVIVAL, {"days": 120}, {}),
@@ -67,6 +78,26 @@ def test_a_late_site_like_the_others_is_none(study, every):
     assert found(study, every, every) == []
 
 
+def test_the_plan_has_room_for_a_late_site_with_several_times_the_old_or_the_bleeds():
+    """Its figures are then those of a plan that it took part in, to within a quarter of a standard error."""
+
+    def figures(done):
+        found = done.estimate.subgroups["old"], done.estimate.secondary_outcomes["bleed"].effect
+        return np.array([[each.estimate, (each.high - each.low) / 3.92] for each in found]).T
+
+    moves, widths = [], []
+    for seed in range(5):
+        sites = {f"site_{at}": site([seed, at], 10_000) for at in range(4)}
+        sites["late"] = site([seed, 9], 10_000, age=76, bleeds=0.1)
+        late, whole = (run(sites, {"late": away}, **BINARY | EVERYTHING) for away in (["late"], []))
+        assert judged(late, "late") == []
+        (estimates, errors), (usual, usual_errors) = figures(late), figures(whole)
+        moves.append((estimates - usual) / usual_errors)
+        widths.append(errors / usual_errors)
+    assert np.abs(np.mean(moves, 0)).max() < 0.25
+    assert np.mean(widths, 0).max() < 1.06
+
+
 def test_a_late_site_that_seems_to_use_other_units_is_a_misfit():
     sites = {f"site_{at}": site([0, at]) for at in range(4)} | {"late": site([0, 9])}
     for at, (name, columns) in enumerate(sites.items()):
@@ -74,12 +105,6 @@ def test_a_late_site_that_seems_to_use_other_units_is_a_misfit():
     assert "units" in judged(
         run(sites, {"late": ["late"]}, cohort="age >= 65", covariates=["age", "weight"]), "late"
     )
-
-
-def test_an_omop_site_whose_histories_were_not_fitted_is_a_misfit(tmp_path):
-    draw = drawn("4", 0, False, tmp_path)
-    late = max(draw.cohorts)
-    assert "histories" in judged(run_study(draw.question, draw.cohorts, late=[late]), late)
 
 
 def test_a_late_site_that_treats_a_barred_subgroup_is_a_misfit():

@@ -2,7 +2,8 @@
 
 The models, the bounds, the limits on weights and the course of follow-up were all fixed without them. A plan
 suits them if it would have been much the same with them. If not, no version is made from it, so a false
-alarm costs time and never accuracy. journal/plans-that-suit.md has the trials.
+alarm costs time and never accuracy. What a site can mend alone is no misfit: it fits its own effects, and
+takes its own steps in the model of histories. journal/answers-stand.md has the trials.
 """
 
 import math
@@ -10,6 +11,8 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.combining.totals.figures import Pooled
@@ -18,6 +21,7 @@ from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import census, sealed
+from fedeffect.messages.score.plan import Measure
 from fedeffect.messages.summaries import cohort_rows
 from fedeffect.messages.sums import Total
 from fedeffect.support.caching import cached_property
@@ -65,10 +69,14 @@ class _Scored:
             planned = floats(measure.whom.rows) * total(self._rows) / sum(plan.headline.whom.rows)
             rows, events = (self.everyone.part(f"{kind} {measure.name}") for kind in ("rows", "events"))
             if rows and (measure.whom.is_barred or self._exceeds(rows.values, planned, rows.variances)):
-                yield "arms" if measure.is_headline else "subgroups"
+                if measure.whom.subgroup is None:
+                    yield "arms"
+                elif measure.whom.is_barred or self._lacks_room(measure, rows.values):
+                    yield "subgroups"
             if measure.population:
                 continue
             expected = total(planned) * measure.what.recorded * measure.what.mean
+            expected *= (measure.outcome and plan.room) or 1.0
             if events and self._exceeds(total(events.values), expected, total(events.variances)):
                 yield "events"
         if self._cuts_frequent_patients():
@@ -81,8 +89,6 @@ class _Scored:
         if any(summary.arrays["odd"].any() for summary in self.late.values()):
             yield "units"
         if self._is_material():
-            if self.asked.question.is_omop:  # no site can adapt the model of histories to its own patients
-                yield "histories"
             failed = {check.name for check in estimate.diagnostics if check.verdict == "fail"}
             yield from (name for name in _OF_THE_MODELS if name in failed)
 
@@ -102,6 +108,15 @@ class _Scored:
         of_census = np.square(growth * census.NOISE) * max(len(plan.subgroups()), 1)
         variances = np.maximum(found, 0.0) * plan.rows_each * (growth - 1) + noise + of_census
         return bool((found > np.maximum(_MOST_GROWTH * planned, planned + _SURE * np.sqrt(variances))).any())
+
+    def _lacks_room(self, subgroup: Measure, rows: Floats) -> bool:
+        """Whether these rows call for a higher limit on weights than `_MOST_GROWTH` of the planned ones."""
+        plan = self.asked.plan
+        control, treated = (rows.clip(1.0) * sum(plan.headline.whom.rows) / total(self._rows)).tolist()
+        populations = [*plan.populations]
+        populations[subgroup.population] = replace(subgroup.whom, rows=(control, treated))
+        needed = replace(plan, populations=tuple(populations), room=UNSET).measures()[subgroup.population]
+        return bool((needed.if_even.furthest > math.sqrt(_MOST_GROWTH) * subgroup.if_even.furthest).any())
 
     def _cuts_frequent_patients(self) -> bool:
         """Whether the limits left many rows uncounted, or were rehearsed without many that may need more."""

@@ -11,7 +11,7 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from functools import partial
 
 from fedeffect.coordinator.cluster.presence import task_name
@@ -40,31 +40,8 @@ TURN_S = 1.0
 """How much longer each coordinator waits than the one before it in a study's order."""
 OVERDUE_S = 30.0
 """After this long, the next in order does the work too, in case the first is stuck on a slow disk."""
-SIGHTING_S = 2.0
-"""A returning site's answer may reach this coordinator so long before word that it is online."""
-SECOND_PLAN_WAIT_S = 10.0
-"""A round of a second plan is open for at least this long before it is given up for sites that have gone."""
 BACKLOG = 3
 """A site that holds up this many studies has a queue of them, since it computes two at once."""
-
-
-def _is_stranded(active: ActiveStudy) -> bool:
-    """Whether a second plan waits in vain: no site that answered the first, and has yet to now, is able."""
-    return (
-        active.stage.first_plan is not None
-        and active.seen + SECOND_PLAN_WAIT_S < active.weighed_at
-        and not any(active.participants[site].first_score for site in active.able)
-    )
-
-
-def _worth_a_plan(active: ActiveStudy, time: float) -> Collection[str]:
-    """The sites that missed the planning, unless the rule can spare them and there is no time for them."""
-    missed = active.stage.missed_planning
-    if not active.can_spare({*missed, *active.silent}):
-        return missed
-    if time + active.stage.age_s > active.deadline:  # the first plan took until that age
-        return ()
-    return {*missed} - active.stragglers.left_behind
 
 
 def _given_a_place(active: ActiveStudy, opens_a_round: Action) -> Action | None:
@@ -235,7 +212,9 @@ class Driver:
 
     def _expects_more(self, active: ActiveStudy, time: float) -> bool:
         assert active.stage.round is not None
-        if any(self._is_able(active, site, time) for site in active.silent & {*active.stage.planned_for}):
+        owed = active.silent.intersection(active.stage.planned_for)
+        may_go_on = not active.revises and time >= active.deadline and active.can_spare(owed)
+        if not may_go_on and any(self._is_able(active, site, time) for site in owed):
             return True
         silent = sorted(active.silent, reverse=True)  # the last to be told is likely to answer last
         sites = (site for site in silent if self._may_answer(active, site))
@@ -256,7 +235,7 @@ class Driver:
         return doing not in UNABLE and self._may_answer(active, site)
 
     def _may_answer(self, active: ActiveStudy, site: str) -> bool:
-        """A second plan waits behind a backlog, since it is for the very sites that have one.
+        """A new plan waits behind a backlog, since it is for the very sites that have one.
 
         So does a dry run, which no site can add to later. And so does a study that has got a place back,
         or the whole backlog would pass through that place one round at a time.
@@ -264,7 +243,7 @@ class Driver:
         if site in self._ledger_cache.roster.withdrawn:
             return False
         is_behind = self._backlogs[site] >= BACKLOG and not (
-            active.stage.replanned or active.submitted.dry_run or (active.has_requeued and active.has_place)
+            active.stage.plans > 1 or active.submitted.dry_run or (active.has_requeued and active.has_place)
         )
         return not (is_behind or self._components.presence.outdated([site], active.stage.format))
 
@@ -307,24 +286,11 @@ class Driver:
             active.held_on = None
         verdict = rounds.CLOSE if active.submitted.dry_run else active.verdict(basis, time)
         if verdict.action == "wait" or self._is_deserted(active, time):
-            return partial(self._components.stages.end, active) if _is_stranded(active) else None
-        stage, answers, presence = active.stage, active.answers_on(basis), self._components.presence
-        may_replan = stage.round is not None and stage.round.final and not stage.replanned
-        if may_replan and rounds.is_worth_replanning(
-            active.participants, answers, _worth_a_plan(active, time)
-        ):
-            # Each site must answer again, so one that has gone would hold up a study that can publish.
-            unseen = [
-                s for s, answer in answers.items() if answer.summary and not presence.is_online(s, time)
-            ]
-            if not unseen:
-                return _given_a_place(
-                    active, partial(self._components.stages.replan, active, answers, verdict)
-                )
-            if all(time - presence.last_moved(site) < SIGHTING_S for site in unseen):
-                return None
+            return None
         advance = self._advance(active, verdict.reason)
-        is_last = verdict.reason or active.submitted.dry_run or (stage.round and stage.round.final)
+        is_last = (
+            verdict.reason or active.submitted.dry_run or (active.stage.round and active.stage.round.final)
+        )
         return advance if is_last else _given_a_place(active, advance)
 
     def _is_deserted(self, active: ActiveStudy, time: float) -> bool:

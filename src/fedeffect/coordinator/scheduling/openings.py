@@ -14,7 +14,6 @@ from typing import Literal, NamedTuple, NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.seats import Seats
 from fedeffect.coordinator.compute.interface import Compute, SealedSites
 from fedeffect.coordinator.scheduling import rounds
@@ -94,16 +93,10 @@ class AskParcels(Request[dict[str, Parcel]], frozen=True):
 
 class Opener:
     def __init__(
-        self,
-        ledger: Ledger,
-        compute: Compute,
-        answer_store: AnswerStore,
-        seats: Seats,
-        roster: Roster,
-        gossip: Gossip,
+        self, ledger: Ledger, compute: Compute, answer_store: AnswerStore, seats: Seats, roster: Roster
     ) -> None:
         self._ledger, self._compute, self._answer_store, self._seats = ledger, compute, answer_store, seats
-        self._roster, self._gossip = roster, gossip
+        self._roster = roster
         ledger.mesh.serve(AskShares, self._give)
         ledger.mesh.serve(AskParcels, self._held_parcels)
 
@@ -117,7 +110,6 @@ class Opener:
             return Opened()
         if round.counts_cohorts:
             await self._replace_stopgaps(active)
-        await self._restore_parcels(active, round)
         is_last = all(participants[site].answer for site in rounds.asked(round, participants))
         is_whole = is_last and not (round.scant and active.stopgaps())
         aim: Aim = "completes" if is_whole else "reserves"
@@ -140,7 +132,7 @@ class Opener:
         sealed = await self._compute.sealed_sites(round, summaries)
         alone = [Batch.of([label]) for site, label in sealed.labels.items() if site not in active.counted]
         for page in pages(alone, PROBES_AT_ONCE):
-            shares = await self._shares(active, round, self._scope(active, round), page, sealed, probes=True)
+            shares = await self._shares(active, self._scope(active, round), page, sealed, probes=True)
             probes = packed(OpenedBatch(batch.sites, 0, share) for batch, share in shares.items())
             file = await self._ledger.put_file(probes.encode())
             found += await self._compute.impossible_sites(round, summaries, file)
@@ -195,7 +187,7 @@ class Opener:
         async def opened_as(choose: Choice) -> list[OpenedBatch]:
             batches = await self._fix(active, scope, participants, choose)
             unopened = [batch for batch, repeat in batches.items() if (batch.sites, repeat) not in known]
-            for batch, share in (await self._shares(active, round, scope, unopened, sealed)).items():
+            for batch, share in (await self._shares(active, scope, unopened, sealed)).items():
                 known[batch.sites, batches[batch]] = OpenedBatch(batch.sites, batches[batch], share)
             return [known[batch.sites, repeat] for batch, repeat in batches.items()]
 
@@ -240,25 +232,17 @@ class Opener:
     async def _shares(
         self,
         active: ActiveStudy,
-        round: Round,
         scope: Scope,
         batches: Sequence[Batch],
         sealed: SealedSites,
         probes: bool = False,
     ) -> dict[Batch, Vector]:
-        parcels, shares = await self._parcels(active, round), dict[Batch, Vector]()
+        parcels, shares = self._parcels(active), dict[Batch, Vector]()
         lacking = [site for batch in batches for site in batch.sites if site not in parcels]
         parcels = {**await self._recall(active, lacking), **parcels}
         for page in pages(batches, max(PAGE_NUMBERS // sum(sealed.words), 1)):
             shares |= await self._gather(active, scope, page, sealed, parcels, probes)
         return shares
-
-    async def with_parcels(self, active: ActiveStudy, round: Round) -> Round:
-        """The round, with a file of its answers' envelopes, so that it can be left and then opened again."""
-        parcels = await self._parcels(active, round)
-        if not parcels:
-            return round
-        return replace(round, parcels=await self._ledger.put_file(msgspec.msgpack.encode(parcels)))
 
     async def _give(self, ask: AskShares) -> Shares:
         scope, key_pair = ask.wanted.scope, self._seats.key_pair
@@ -306,32 +290,10 @@ class Opener:
         opening = active.stage.opening
         return unpacked(Message.decode(await self._ledger.read_file(opening))) if opening else []
 
-    async def _parcels(self, active: ActiveStudy, round: Round) -> Parcels:
+    def _parcels(self, active: ActiveStudy) -> Parcels:
         assert active.key is not None
-        parcels = await self._first_parcels(active, round)
         entries = self._answer_store.entries(active.key).values()
-        return parcels | {entry.site: entry.parcel for entry in entries if entry.parcel}
-
-    async def _first_parcels(self, active: ActiveStudy, round: Round) -> dict[str, Parcel]:
-        """Those of a first plan that the study has gone back to. Their file goes once it has published."""
-        if not round.parcels or active.published:
-            return {}
-        return msgspec.msgpack.decode(await self._ledger.read_file(round.parcels), type=dict[str, Parcel])
-
-    async def _restore_parcels(self, active: ActiveStudy, round: Round) -> None:
-        """Puts a first plan's answers back in a majority's answer stores, for the sake of later versions."""
-        assert active.key is not None
-
-        async def restore(entry: AnswerEntry) -> bool:
-            if is_agreed := await self._gossip.agree(entry):
-                self._answer_store.settle(entry)
-            return is_agreed
-
-        parcels = await self._first_parcels(active, round)
-        sites = (parcels.keys() & active.answers.keys()) - self._answer_store.entries(active.key).keys()
-        entries = [AnswerEntry(active.key, s, active.answers[s], parcel=parcels[s]) for s in sorted(sites)]
-        if not all(await asyncio.gather(*map(restore, entries))):
-            raise Unavailable("a majority has not taken the first plan's envelopes yet")
+        return {entry.site: entry.parcel for entry in entries if entry.parcel}
 
     async def _recall(self, active: ActiveStudy, sites: Sequence[str]) -> Parcels:
         assert active.key is not None

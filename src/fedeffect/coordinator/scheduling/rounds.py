@@ -26,9 +26,9 @@ PLANNING_SHARE = 0.5
 """Only Score needs everyone. An earlier round can close once it has heard from this share of patients. It is
 a judgement; journal/stragglers.md has the reason for a floor."""
 
-REPLANNING_SHARE, LEAST_TO_OUTVOTE = 0.25, 3
-"""A study is planned again for sites that come back in time for its first version with over this share of
-its patients, which is a judgement. It is also if only with them can a miscoded site be outvoted."""
+SWAYING_SHARE, LEAST_TO_OUTVOTE = 0.25, 3
+"""Sites with over this share of the patients, which is a judgement, could change how another's coding is
+judged. So could any that bring the sites up to this many."""
 
 ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
@@ -41,6 +41,7 @@ REVISING = (
 NOT_REVISED = (
     "Late sites answered, but the study could not be planned again for them in time. Submit it again."
 )
+UNSUITED = "The study's plan did not suit its patients, so it awaits a version from a new plan."
 BAD_ENVELOPES = Refusal(status="not_estimable", reason="The coordinators could not open its sealed summary.")
 BAD_SUMS = Refusal(status="not_estimable", reason=IMPOSSIBLE)
 MAX_NAMED = 8
@@ -155,7 +156,7 @@ def with_unfit(participants: Participants) -> Participants:
 def standing_answers(stage: Stage, participants: Participants) -> dict[str, Answer]:
     """The answers that a Score round opens with. Their sites are not asked.
 
-    A refusal of the first Score round stands unless its site took part in planning again.
+    A refusal of an earlier Score round stands unless its site took part in planning again.
     """
     if stage.round is None or not stage.round.final:
         return {}
@@ -163,42 +164,46 @@ def standing_answers(stage: Stage, participants: Participants) -> dict[str, Answ
     for site, each in participants.items():
         if each.unfit:
             answers[site] = Answer(refusal=each.unfit, cohort_rows=each.unfit.cohort_rows)
-        elif (first := each.first_score) and (stage.resumed or (first.refusal and site in missed)):
+        elif (first := each.first_score) and first.refusal and site in missed:
             answers[site] = first
     return answers
 
 
-def is_worth_replanning(
-    participants: Participants, answers: Mapping[str, Answer], missed: Collection[str]
-) -> bool:
-    """Whether much of what Score has heard is from sites that the models and the checks knew nothing of, or
-    the plan has no place for the values of one."""
-    if unforeseen(answers, missed):
-        return True
-    willing = (site for site, a in answers.items() if not a.refusal or a.refusal.status != "declined")
-    rows = {
-        site: _cohort_rows(participants[site], answers[site])
-        for site in willing
-        if not participants[site].unfit
-    }
-    returned = [size for site, size in rows.items() if site in missed and size]
-    return sum(returned) > REPLANNING_SHARE * sum(rows.values()) or (
-        len(rows) - len(returned) < LEAST_TO_OUTVOTE <= len(rows)
+def refused_for_the_plan(stage: Stage, participants: Participants) -> set[str]:
+    """The sites whose refusals of a closed Score round a plan that had heard them might lift.
+
+    The plan has no place for their values. Or, before the first version, they may have been judged against
+    too few others. No site has a second plan made for this.
+    """
+    late, willing, refusals = {*stage.missed_planning} - {*stage.planned_for}, {}, {}
+    for site, each in participants.items():
+        refusal = each.answer and each.answer.refusal
+        if each.answer and not each.unfit and not (refusal and refusal.status == "declined"):
+            willing[site] = each.rows
+            if refusal and site in late:
+                refusals[site] = refusal.reason
+    rows = [willing[site] for site in refusals if willing[site]]
+    could_sway = sum(rows) > SWAYING_SHARE * sum(willing.values()) or (
+        len(willing.keys() - late) < LEAST_TO_OUTVOTE <= len(willing)
     )
-
-
-def unforeseen(answers: Mapping[str, Answer], missed: Collection[str]) -> set[str]:
-    """Those of the `missed` sites for whose values the plan has no place."""
-    refusals = ((site, answers[site].refusal) for site in answers.keys() & missed)
-    return {site for site, refusal in refusals if refusal and UNFORESEEN in refusal.reason}
+    if rows and could_sway and not stage.version:
+        return {*refusals}
+    return {site for site, reason in refusals.items() if UNFORESEEN in reason}
 
 
 def to_plan_again(participants: Participants) -> Participants:
     """The list of a closed Score round, as a new plan begins with it."""
     return {
-        site: replace(each, first_score=each.answer, first_rows=(each.rows, each.table_rows))
+        site: replace(each, first_score=each.answer if each.answer and each.answer.refusal else None)
         for site, each in participants.items()
     }
+
+
+def never_suited(sites: Collection[str], misfits: Collection[str]) -> str:
+    return (
+        f"None of the study's plans suited {some_of(sorted(sites), MAX_NAMED)} ({', '.join(misfits)}), which "
+        "declined or missed a planning round each time. `fedeffect site log` there gives the reason."
+    )
 
 
 def missed(round: Round, participants: Participants) -> set[str]:
@@ -264,7 +269,7 @@ def may_recover(
     """Whether Score could yet meet its rule, though the combiner has set the `judged` sites aside.
 
     It did so by comparing them with those that it kept. The silent sites could overturn that only if they
-    would add as much to either side as would have a study planned again.
+    would add `SWAYING_SHARE` to either side.
     """
     rows = _rows(participants, answers)
     refused = {site for site, answer in answers.items() if answer.refusal}
@@ -272,7 +277,7 @@ def may_recover(
         return True
     kept = answers.keys() - refused - judged.keys()
     silent, *sides = (sum(rows[site] for site in each) for each in (rows.keys() - answers, kept, judged))
-    return silent > REPLANNING_SHARE * min(sides) or len(kept) + len(judged) < LEAST_TO_OUTVOTE
+    return silent > SWAYING_SHARE * min(sides) or len(kept) + len(judged) < LEAST_TO_OUTVOTE
 
 
 def waiting_to_seal(short: Collection[str], unsealed: Collection[str]) -> str:

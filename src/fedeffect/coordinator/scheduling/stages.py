@@ -29,7 +29,6 @@ from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
 from fedeffect.coordinator.state.packs import Packed, pack, unpack
 from fedeffect.coordinator.state.records import (
     Answer,
-    FirstPlan,
     Participant,
     ParticipantList,
     Participants,
@@ -49,6 +48,8 @@ from fedeffect.wire.study_api import SiteCount
 log = logging.getLogger(__name__)
 
 MAX_ROUNDS = 100  # stops a planner that never ends; far more than one set of models needs
+MOST_PLANS = 3
+"""For one version. The last waits in every round for the sites that the version needs."""
 
 _closing: ContextVar[tuple[float, int, int]] = ContextVar("closing")
 """For the log: when this task began to close a round, how many sites had answered, and how many had not."""
@@ -63,6 +64,15 @@ class Closing(NamedTuple):
     excuses: Mapping[str, str]
     """Why sites are silent, where that is known."""
     failure: str | None
+    misfit: "Misfit | None" = None
+    """Its sites have been taken out of `answers`."""
+
+
+class Misfit(NamedTuple):
+    """The late sites that a plan does not suit, and what it has wrong."""
+
+    sites: Collection[str]
+    faults: Sequence[str]
 
 
 class Pack(Request[Packed], frozen=True):
@@ -79,79 +89,61 @@ class Stages:
         ledger.mesh.serve(Pack, lambda ask: pack(ledger, ask.summaries))
 
     async def begin(self, active: ActiveStudy) -> None:
-        """Open the first round, of a queued study or of one that an earlier release left unfinished."""
+        """Open a plan's first round. A study that an earlier release left unfinished starts afresh."""
+        listed = (active.stage if active.stage.format == PROTOCOL else active.submitted).participant_list
         async with self._failing(active):
-            listed = await self._ledger.read_file(active.submitted.participant_list)
-            plan = await self._first(active, msgspec.json.decode(listed, type=ParticipantList).participants)
-            await self._open(active, active.submitted.participant_list, plan)
+            content = await self._ledger.read_file(listed)
+            plan = await self._first(active, msgspec.json.decode(content, type=ParticipantList).participants)
+            await self._open(active, listed, plan)
 
-    async def replan(
-        self, active: ActiveStudy, answers: Mapping[str, Answer], verdict: rounds.Verdict
+    async def _replace_plan(
+        self, active: ActiveStudy, round: Round, participants: Participants, closing: Closing, misfit: Misfit
     ) -> None:
-        """Go back from Score to Profile, for sites that missed the planning. Each keeps its table.
+        """The other sites' answers stand, if they can make a version now. The new plan is then the next's."""
+        answers = {site: each for site, each in closing.answers.items() if site not in misfit.sites}
+        others = participants | {site: replace(participants[site], answer=None) for site in misfit.sites}
+        is_owed = active.revises and not {*misfit.sites}.isdisjoint(active.stage.planned_for)
+        absent = participants.keys() - answers.keys()
+        if active.published or is_owed or not rounds.can_spare(active.rule, others, answers, absent):
+            await self._plan_again(active, participants, misfit)
+        elif now() >= active.deadline:
+            excuses = {**closing.excuses, **dict.fromkeys(misfit.sites, rounds.UNSUITED)}
+            without = closing._replace(answers=answers, excuses=excuses, misfit=misfit)
+            await self._publish(active, round, others, without)
+        elif active.stage.plans < MOST_PLANS:
+            await self._plan_again(active, participants, misfit)
+        else:
+            active.hold(closing.basis, None, active.deadline)
 
-        The Score round's answers are kept, so that the study can still publish from them.
-        """
-        assert active.stage.round is not None
-        participants = rounds.to_plan_again(rounds.close(active.participants, answers))
-        first = FirstPlan(
-            await self.opener.with_parcels(active, active.stage.round), active.stage.missed_planning
-        )
-        try:
-            plan = await self._first(active, participants)
-        except (ComputeError, StudyError):
-            await self._resume(active, first, participants)
-            return
-        stage = await self._opening(active, await self._put_uncounted(participants), plan)
-        stage = replace(stage, replanned=True, first_plan=first if verdict == rounds.CLOSE else None)
-        await self.write(active.id, active.number, stage, rounds.summaries(participants).values())
-
-    async def _discard_plan(
-        self, active: ActiveStudy, participants: Participants, late: Collection[str], misfits: list[str]
-    ) -> None:
-        """Go back from Score to Profile, with no way back, since the plan does not suit the `late` sites.
+    async def _plan_again(self, active: ActiveStudy, participants: Participants, misfit: Misfit) -> None:
+        """Queue the study for a new plan. There is no way back to the one that is given up.
 
         Once a study has published, a site that no longer has its table answers from the one that it has.
         """
-        log.info("plan discarded", extra={"study": active.id, "misfits": misfits})
+        if (plans := active.stage.plans + 1) > MOST_PLANS:
+            await self.end(active, rounds.never_suited(*misfit))
+            return
+        log.info("plan discarded", extra={"study": active.id, "misfits": misfit.faults})
         version = active.stage if active.published else active.revises
+        awaited = {*active.stage.planned_for, *misfit.sites}
+        if version or plans == MOST_PLANS:
+            awaited.update(rounds.summaries(participants))
         participants = rounds.to_plan_again(participants)
         if version:
-            late = {*late, *rounds.summaries(participants)}
             participants = {site: replace(each, pin=None, table=None) for site, each in participants.items()}
-        plan = await self._first(active, participants)
-        stage = replace(
-            await self._opening(active, await self._put_uncounted(participants), plan),
-            replanned=True,
-            first_plan=None,
-            planned_for=tuple(sorted({*active.stage.planned_for, *late})),
+        stage = Stage(
+            format=PROTOCOL,
+            state="pending",
+            participant_list=await self._put_uncounted(participants),
+            age_s=_age_s(active),
+            unsealed=active.stage.unsealed,
+            plans=plans,
+            planned_for=tuple(sorted(awaited)),
             planned_after=active.number,
         )
         if version:
             stage = replace(version, revision=stage, planned_after=active.number, reason=rounds.REVISING)
         await self.write(active.id, active.number, stage)
-
-    async def _resume(self, active: ActiveStudy, first: FirstPlan, participants: Participants) -> None:
-        """Open the first plan's Score round again, with the answers and counts that it had."""
-        participants = {
-            site: replace(each, rows=first_rows[0], table_rows=first_rows[1])
-            if (first_rows := each.first_rows) and not each.unfit
-            else each
-            for site, each in participants.items()
-        }
-        stage = Stage(
-            format=PROTOCOL,
-            state="pending",
-            participant_list=await self._put_participant_list(participants),
-            age_s=_age_s(active),
-            round=replace(first.round, number=active.number + 1),
-            missed_planning=first.missed_planning,
-            unsealed=active.stage.unsealed,
-            replanned=True,
-            resumed=True,
-        )
-        standing = rounds.standing_answers(stage, participants).values()
-        await self.write(active.id, active.number, stage, [each.summary for each in standing if each.summary])
 
     async def advance(self, active: ActiveStudy, closing: Closing) -> None:
         """Close the open round with exactly these answers."""
@@ -163,23 +155,27 @@ class Stages:
         assert round is not None
         _closing.set((now(), len(closing.answers), len(silent)))
         async with self._failing(active), self._tracing(active, round, participants):
+            if not round.final and round.number - active.stage.planned_after >= (
+                most := _most_rounds(active)
+            ):
+                raise ComputeError(f"the planner asked for more than {most} rounds")
             if round.step == "profile" and not (round := await self._renewed(active, round, participants)):
                 return
-            if closing.failure:
+            if round.final and (late := rounds.refused_for_the_plan(active.stage, participants)):
+                await self._replace_plan(active, round, participants, closing, Misfit(late, ["values"]))
+            elif closing.failure:
                 await self._fall_short(active, closing, closing.failure, silent & self._roster.unprofiled)
             elif active.submitted.dry_run:
                 await self._count(active, round, participants, closing)
             elif round.final:
                 await self._publish(active, round, participants, closing)
-            elif round.number - active.stage.planned_after >= (most := _most_rounds(active)):
-                raise ComputeError(f"the planner asked for more than {most} rounds")
             else:
                 files, missed = rounds.summaries(participants), rounds.missed(round, participants)
                 if round.asked is None:  # the planner learns who missed a round from who was asked
                     round = replace(round, asked=tuple(sorted({*files, *missed})))
                 missed.update(active.stage.missed_planning)
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
-                if round.step == "profile" or active.stage.first_plan:
+                if round.step == "profile":
                     participants = rounds.with_unfit(participants)
                 opened = await self.opener.open(active, round, participants)
                 plan = self._compute.next(round, files, opened.file)
@@ -241,7 +237,10 @@ class Stages:
         self, active: ActiveStudy, closing: Closing, reason: str | None, awaited: Collection[str]
     ) -> None:
         """These answers give no estimate. End the study, unless an `awaited` site may yet change that."""
-        if awaited:
+        if closing.misfit:
+            answers = active.answers_on(closing.basis)
+            await self._plan_again(active, rounds.close(closing.participants, answers), closing.misfit)
+        elif awaited:
             active.hold(closing.basis, reason)
         else:
             await self.end(active, reason)
@@ -271,21 +270,11 @@ class Stages:
             await self.end(active, str(error))
 
     async def end(self, active: ActiveStudy, reason: str | None = None) -> None:
-        """Fail a pending study, or close a published one, whose versions all stand.
-
-        A study that has a first plan to return to does that. What the second found wrong with a site's rows
-        still holds.
-        """
-        stage = active.stage
-        if stage.first_plan and stage.round and stage.format == PROTOCOL and not active.published:
-            participants = rounds.with_unfit(rounds.close(active.participants, active.answers))
-            log.info("second plan given up", extra={"study": active.id, "reason": reason})
-            await self._resume(active, stage.first_plan, participants)
-            return
+        """Fail a pending study, or close a published one, whose versions all stand."""
         await self.write(
             active.id,
             active.number,
-            (active.revises or stage).ended("published" if active.is_late else "failed", reason),
+            (active.revises or active.stage).ended("published" if active.is_late else "failed", reason),
         )
 
     async def fence(self, study: str, after: int, stage: Stage) -> None:
@@ -301,19 +290,16 @@ class Stages:
     ) -> bool:
         """Try for the stage after number `after`, and say whether this one won.
 
-        A version keeps the files of its `summaries` for good, and any other stage for as long as the study is
-        pending.
+        A version keeps the files of its `summaries` for good.
         """
         files, working_files = [stage.participant_list], []
         if stage.round is not None and stage.state == "pending":
-            working_files = [stage.round.request, stage.round.memo, *(summaries or ())]
-            kept_round = stage.first_plan.round if stage.first_plan else stage.round
-            working_files += filter(None, [kept_round.parcels, stage.answers])
+            working_files = [stage.round.request, stage.round.memo, *filter(None, [stage.answers])]
         elif stage.round is not None and summaries is not None:
             files += [stage.round.request, *summaries]
-        if (revision := stage.revision) and revision.round:
+        if revision := stage.revision:
             files += filter(None, [revision.participant_list, revision.answers])
-            working_files = [revision.round.request, revision.round.memo]
+            working_files = [revision.round.request, revision.round.memo] if revision.round else []
         elif stage.state != "pending":
             working_files = await self._unpacked_lists(study)
         files += filter(None, [stage.result, stage.opening])
@@ -365,10 +351,9 @@ class Stages:
             round=replace(round, scant=is_scant and plan.final),
             missed_planning=tuple(sorted(missed)),
             unsealed=active.stage.unsealed,
-            replanned=active.stage.replanned,
+            plans=active.stage.plans,
             planned_for=active.stage.planned_for,
             planned_after=active.stage.planned_after,
-            first_plan=active.stage.first_plan if active.stage.format == PROTOCOL else None,
         )
 
     async def _publish(
@@ -379,10 +364,6 @@ class Stages:
         A study that falls short waits for any site whose answer could still save it.
         """
         summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
-        unplanned = {*active.stage.missed_planning} - {*active.stage.planned_for}
-        if active.is_late and (placeless := rounds.unforeseen(closing.answers, unplanned)):
-            await self._discard_plan(active, participants, placeless, ["values"])
-            return
         others = rounds.non_contributors(participants, closing.excuses)
         packed = await self._packed(active.stage, summaries.values())
         opening, short, kin, _ = await self.opener.open(active, round, participants)
@@ -403,13 +384,13 @@ class Stages:
             if active.published or rounds.may_recover(active.rule, participants, closing.answers, judged):
                 await self._fall_short(active, closing, to_seal or verdict.reason, {*silent, *unsealed})
             else:
-                await self.end(active, verdict.reason)
+                await self._fall_short(active, closing, verdict.reason, ())
             return
         late = sorted(summaries.keys() & {*active.stage.missed_planning})
         if {*late} - active.counted and (
             misfits := await self._compute.misfits(round, summaries, opening, estimate, late)
         ):
-            await self._discard_plan(active, participants, late, misfits)
+            await self._replace_plan(active, round, participants, closing, Misfit(late, misfits))
             return
         stage = await self._published(active, participants, estimate, closed=not silent)
         if await self._still_holds(active, closing):
@@ -474,6 +455,7 @@ class Stages:
             absent=tuple(site for site in sorted(participants) if participants[site].answer is None),
             unsealed=rounds.unsealed(active.stage.unsealed, participants),
             closed=closed,
+            plans=1,
         )
 
     async def _put_uncounted(self, participants: Participants) -> str:

@@ -11,7 +11,6 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import asdict, replace
 
-from fedeffect.coordinator.scheduling.rounds import standing_answers
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry, Turn
 from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache
@@ -108,31 +107,23 @@ async def _in_study(
 ) -> list[tuple[Round, site_api.ReceivedAnswer]]:
     found: list[tuple[Round, Answer | None]] = []
     stages = [stage.working for stage in records.stages_of(view, line.id)]
-    carried: set[tuple[int, str | None]] = set()  # rounds, and the earlier answers that they opened with
-    for stage in stages:
-        if stage.round and stage.replanned and stage.state == "pending":
-            listed = await ledger_cache.participants(stage.participant_list)
-            if standing := standing_answers(stage, listed).get(site):
-                carried.add((stage.round.number, standing.summary))
     for opening, closing in pairwise(stages):
         if opening.round and (counted := closing.counted_since(opening)):
             participant = (await ledger_cache.participants(counted, line.id)).get(site)
             found.append((opening.round, participant.answer if participant else None))
     if (active := await ledger_cache.current(line.id)) and active.stage.round:
         found.append((active.stage.round, active.answers.get(site)))
-    sent: dict[tuple[int, str | None], tuple[Round, site_api.ReceivedAnswer]] = {}
+    sent: dict[object, tuple[Round, site_api.ReceivedAnswer]] = {}
     for round, answer in found:
-        if answer is None or (round.number, answer.summary) in carried:
-            continue
-        if answer.summary or answer.pin:  # any other may be the coordinators' own stand-in
-            sent[round.number, answer.summary] = (
-                round,
-                site_api.ReceivedAnswer(
-                    study=line.id,
-                    round=round.number,
-                    analyst=line.owner,
-                    summary=answer.summary,
-                    note=answer.refusal.reason if answer.refusal else round.step,
-                ),
+        if answer and (answer.summary or answer.pin):  # any other may be the coordinators' own stand-in
+            received = site_api.ReceivedAnswer(
+                study=line.id,
+                round=round.number,
+                analyst=line.owner,
+                summary=answer.summary,
+                note=answer.refusal.reason if answer.refusal else round.step,
             )
+            # An answer to Score may stand for a later Score round too, and was still sent once.
+            key = None if round.final else round.number, received.summary, received.note
+            sent.setdefault(key, (round, received))
     return list(sent.values())

@@ -107,8 +107,9 @@ class ActiveStudy:
         self.born = min(self.born, before.born)
         self.has_place &= before.has_place or self.key != before.key  # only with a place is a round opened
         self.has_requeued = before.has_requeued or not before.has_place
-        plans = {(each.stage.replanned, each.stage.planned_after) for each in (self, before)}
-        if len(plans) > 1:  # a new plan is for the very sites that lagged
+        if (
+            self.stage.planned_after != before.stage.planned_after
+        ):  # a new plan is for the very sites that lagged
             return
         if self.key != before.key:
             before.stragglers.next_round(self.stragglers.pace)
@@ -176,17 +177,10 @@ class ActiveStudy:
             answers = self.answers_on(basis)
             verdict = rounds.decide(self.rule, self.stage.round, self.participants, answers, age_s)
             awaited = self.silent.intersection(self.stage.planned_for) - answers.keys()
-            if (
-                verdict == rounds.CLOSE
-                and awaited
-                and (self.revises or not self._can_publish_without(awaited))
-            ):
+            if verdict == rounds.CLOSE and awaited and (self.revises or not self.can_spare(awaited)):
                 verdict = rounds.WAIT
             self._verdict = case, verdict
         return self._verdict[1]
-
-    def _can_publish_without(self, sites: Collection[str]) -> bool:
-        return rounds.can_spare(self.rule, self.participants, self.answers, sites)
 
     def weigh_need(self, able: frozenset[str]) -> bool:
         """Work out `need` from the silent sites that can answer, and say whether it has changed."""

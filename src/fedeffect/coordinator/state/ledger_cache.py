@@ -230,7 +230,7 @@ class LedgerCache:
         if number <= line.number:
             return
         line.number, line.state, line.closed = number, stage.state, stage.closed
-        line.round = stage.working.round.number if stage.working.round else 0
+        line.round = stage.working.round.number if stage.working.round else number
         if stage.closed and line is self.oldest_open:
             self.oldest_open = next((each for each in self.order if not each.closed), None)
         if stage.state != "pending":

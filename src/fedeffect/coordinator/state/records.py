@@ -147,11 +147,9 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     table: str | None = None
     """Names the registration of the table that its pin stands for."""
     unfit: Refusal | None = None
-    """Why that table cannot contribute, if Profile or a second plan found so. Score does not ask it."""
+    """Why that table cannot contribute, if Profile found so. Score does not ask it."""
     first_score: Answer | None = None
-    """Its answer to the Score round after which the study was planned again."""
-    first_rows: tuple[int, int] | None = None
-    """Its `rows` and `table_rows` then."""
+    """Its refusal of the Score round after which the study was planned again."""
 
 
 Participants = dict[str, Participant]
@@ -174,8 +172,6 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     final: bool
     sealed: bool = False
     """Its request has a sealed layout."""
-    parcels: str | None = None
-    """A file of the envelopes of the answers that it opens with."""
     scant: bool = False
     """It is Score, and the sealed totals of the round before were all under the floor."""
 
@@ -183,13 +179,6 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     def counts_cohorts(self) -> bool:
         """Whether every site is asked, and its answer tells its cohort's size or why it has none."""
         return self.final or self.step == "profile"
-
-
-class FirstPlan(msgspec.Struct, frozen=True):
-    """A Score round that met the coverage rule, and which the study left to be planned again."""
-
-    round: Round
-    missed_planning: tuple[str, ...]
 
 
 class Stage(msgspec.Struct, frozen=True, kw_only=True):
@@ -222,12 +211,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
     unsealed: tuple[str, ...] = ()
     """The sites that have sent an `unsealed` answer to any round."""
-    replanned: bool = False
-    """It has gone back from Score to Profile."""
-    first_plan: FirstPlan | None = None
-    """What it returns to, if it cannot publish from the second."""
-    resumed: bool = False
-    """It has returned to that, and the sites' `first_score` answers stand."""
+    plans: int = 1
+    """How many plans it has had since its latest version's, which is among them."""
     planned_for: tuple[str, ...] = ()
     """The sites that its rounds wait for, since an earlier plan did not suit the patients who were scored."""
     planned_after: int = 0

@@ -127,6 +127,9 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     rows_each: Annotated[float, Meta(ge=1)] = 1.0
     """The mean number of a patient's rows, in which a frequent patient has only `census.MOST_ROWS`."""
     repeats: Repeats | UnsetType = UNSET
+    room: Annotated[float, Meta(ge=1)] | UnsetType = UNSET
+    """If sites missed the Census: the multiple of a subgroup's rows, and of a further outcome's events, for
+    which the limits on weights have room."""
     rows_in_cluster: float = 0.0
     """The mean number of a cluster's rows, if the study names a column of clusters."""
     time_scale: tuple[float, ...] = ()
@@ -500,6 +503,8 @@ class Measure:
     def _even_noise(self, reach: float, relative_error: Floats | float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
+        if self.outcome or self.whom.subgroup is not None:
+            sampling *= math.sqrt(self.plan.room or 1.0)
         least *= self.plan.rows_hidden / self.plan.rows_each
         return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
 

@@ -1,0 +1,172 @@
+"""A site that missed a round of the sparse stage takes steps of its own from the shared propensity model.
+
+The shared fit is its prior, with the information of the rows that made it. So the site's patients move the
+score about as far as they would have in the shared fit, and a code that only it uses is adjusted for in full.
+None of this leaves the site. journal/answers-stand.md has the trials.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.flat.spill import Fields, Spill
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.message import Message, sha256
+from fedeffect.exact.sparse import SparseFlags
+from fedeffect.learner.site.pages import PAGE_ROWS, pages
+from fedeffect.learner.site.passes import Sample
+from fedeffect.learner.site.sparse.history import CohortHistory, spans
+from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
+from fedeffect.learner.site.sparse.scores import Scored
+from fedeffect.learner.site.sparse.targets import target_of
+from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
+from fedeffect.messages.learner.regressions import TREATMENT, Problem
+from fedeffect.messages.learner.sparse.columns import Histories
+from fedeffect.messages.learner.sparse.model import SparseModel
+from fedeffect.messages.learner.sparse.request import SHARE_UNIT
+
+_LEAST_PATIENTS, _MOST_CELLS = 11, 1 << 15  # of the cells that the site adds to the network's
+_ROWS_EACH = 16  # for each flag that it adds to the model, at least
+_SURE = 3.5  # a z score
+_LEAST_PRECISION = 4.0  # of the prior on a flag that the network has not seen
+_NEWTON_STEPS, _CONJUGATE_STEPS = 2, 6
+_ONE = 2.0**20  # values are rounded to one part in this, so that their sums are exact
+_TINY = 1e-12
+
+
+def with_own_steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: Problem) -> Scored:
+    """The cohort, with its score for treatment moved. `problem` is the sparse stage's."""
+    key = Message({"own steps": sha256(model.message().encode())})
+    steps = scored.workspace.memo.recall(
+        (source.name, key.encode()), lambda: _steps(scored, model, source, problem)
+    )
+
+    def fields(start: int, stop: int) -> Fields:
+        moves = source.flags(start, stop, steps.histories).row_sums(steps.whole.astype(np.int64)) / _ONE
+        codes = (
+            scored.scores[TREATMENT, start:stop] + (moves - steps.mean) * CODE_UNIT / model.scales[TREATMENT]
+        )
+        return [np.rint(codes[None]).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)]
+
+    stored, scores = source.kept(key, scored.rows, fields), scored.scores.copy()
+    scores[TREATMENT] = np.hstack([stored.field(at, 0)[0] for at in range(stored.chunks)])
+    return replace(scored, scores=scores)
+
+
+class _Steps(NamedTuple):
+    histories: Histories
+    whole: NDArray[np.int32]  # each flag's, times _ONE
+    mean: float  # of the patients' moves
+
+
+def _steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: Problem) -> _Steps:
+    page = pages(source.cohort, problem, PAGE_ROWS)[0]
+    histories, shares, is_selected = _flags(model, source, page.rows)
+    score, breadth = (
+        scored.scores[[TREATMENT, -1], : page.rows] * model.scales[[TREATMENT, -1], None] / CODE_UNIT
+    )
+    lines = _lines(Sample.of(page, problem), problem, score, breadth)
+
+    design = _Design.of(source, histories, page.rows)
+    residuals, weights = _errors(lines, score)
+    gradient, curvature = design.column_sums(residuals), design.column_sums(weights)
+    curvature *= 1 - curvature / total(weights)
+    # At this site's size, such a penalty lets chance bring in as large a share of the flags as it did there.
+    penalty = model.penalty * math.sqrt(total(weights) / max(model.information, 1.0))
+    strengths = np.square(gradient) / (curvature + 1) * (np.abs(gradient) > penalty)
+    strongest = np.argsort(-strengths * ~is_selected, kind="stable")[: page.rows // _ROWS_EACH]
+    is_selected[strongest[strengths[strongest] > 0]] = True
+    precisions = model.information * shares * (1 - shares) + _LEAST_PRECISION
+
+    steps = np.zeros(histories.width)
+    for _ in range(_NEWTON_STEPS):
+        gradient = design.column_sums(residuals) - precisions * steps
+        steps += _solve(design, weights, precisions, gradient, is_selected / (curvature + precisions))
+        moves = design.row_sums(steps)
+        residuals, weights = _errors(lines, score + moves)
+    return _Steps(histories, np.rint(steps * _ONE).astype(np.int32), float(total(moves)) / len(moves))
+
+
+def _flags(
+    model: SparseModel, source: CohortHistory, rows: int
+) -> tuple[Histories, Floats, NDArray[np.bool_]]:
+    """The network's flags and the site's own, the network's share of each, and whether its model has it."""
+    shared = model.histories
+    patients = source.patients(rows, shared.bits)
+    commonest = np.argsort(-patients, kind="stable")[:_MOST_CELLS]
+    listed = np.union1d(shared.listed, commonest[patients[commonest] >= _LEAST_PATIENTS])
+    histories = replace(shared, listed=listed.astype(np.int32))
+    places = np.add.outer(
+        np.searchsorted(listed, shared.listed) * shared.windows, range(shared.windows)
+    ).ravel()
+    shares, is_selected = np.zeros(histories.width), np.zeros(histories.width, bool)
+    shares[places[model.checked]] = model.shares * SHARE_UNIT
+    is_selected[places] = model.coefficients[TREATMENT] != 0
+    return histories, shares, is_selected
+
+
+def _lines(sample: Sample, problem: Problem, score: Floats, breadth: Floats) -> OwnLines:
+    """A site that clearly chooses treatment the other way round fits the chance of being a control."""
+    target, columns = target_of(sample, TREATMENT), own_columns(sample, problem, breadth)
+    lines = OwnLines.of(sample, columns, target, np.ones(sample.rows))
+    terms = _errors(lines, 0 * score)[0] * (score - total(score) / len(score))
+    if total(terms) < -_SURE * math.sqrt(total(terms * terms)):
+        return replace(lines, regression=lines.regression._replace(labels=1 - target.labels))
+    return lines
+
+
+def _errors(lines: OwnLines, score: Floats) -> tuple[Floats, Floats]:
+    """Each row's residual and weight."""
+    chances = lines.chances(score)
+    return lines.regression.labels - chances, chances * (1 - chances) + _TINY
+
+
+@dataclass(frozen=True)
+class _Design:
+    """The flags of the leading rows. Every product reads them from disk."""
+
+    stored: Spill
+    rows: int
+    width: int
+
+    @classmethod
+    def of(cls, source: CohortHistory, histories: Histories, rows: int) -> "_Design":
+        def fields(start: int, stop: int) -> Fields:
+            flags = source.flags(start, stop, histories)
+            return [flags.starts[None], flags.columns.astype(np.min_scalar_type(flags.width))[None]]
+
+        key = Message({"bits": histories.bits}, {"own cells": histories.listed})
+        return cls(source.kept(key, rows, fields), rows, histories.width)
+
+    def _blocks(self) -> Iterator[tuple[SparseFlags, slice]]:
+        for at, span in enumerate(spans(self.rows)):
+            starts, columns = (self.stored.field(at, field)[0] for field in (0, 1))
+            yield SparseFlags(starts, columns.astype(np.int32), self.width), slice(*span)
+
+    def row_sums(self, coefficients: Floats) -> Floats:
+        whole = np.rint(coefficients * _ONE).astype(np.int64)
+        return np.concatenate([flags.row_sums(whole) for flags, _ in self._blocks()]) / _ONE
+
+    def column_sums(self, values: Floats) -> Floats:
+        sums = (flags.column_sums(np.rint(values[rows] * _ONE)) for flags, rows in self._blocks())
+        return sum(sums, next(sums)) / _ONE
+
+
+def _solve(design: _Design, weights: Floats, precisions: Floats, gradient: Floats, scaling: Floats) -> Floats:
+    """A Newton step by conjugate gradients, with the intercept free. A flag with no `scaling` stays still."""
+    step, direction = np.zeros_like(gradient), scaling * gradient
+    size = linalg.dot(gradient, direction)
+    for _ in range(_CONJUGATE_STEPS):
+        moves = design.row_sums(direction)
+        moves -= linalg.dot(weights, moves) / total(weights)
+        curved = design.column_sums(weights * moves) + precisions * direction
+        length = size / max(float(linalg.dot(direction, curved)), _TINY)
+        step, gradient = step + length * direction, gradient - length * curved
+        before, size = size, linalg.dot(gradient, scaling * gradient)
+        direction = scaling * gradient + size / max(float(before), _TINY) * direction
+    return step
