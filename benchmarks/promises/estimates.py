@@ -135,6 +135,8 @@ def versions_never_change(record: Record) -> Iterator[str]:
 
 
 def late_sites_only_add(record: Record) -> Iterator[str]:
+    """A version keeps the round and the summaries of the one before, unless that plan was found not to suit
+    a late site. It then keeps every site, and all of them shaped the new plan."""
     found = versions(record)
     for (study, number), version in found.items():
         if not (before := found.get((study, number - 1))):
@@ -146,6 +148,8 @@ def late_sites_only_add(record: Record) -> Iterator[str]:
             joined = before.sites("absent").keys() - version.seen.missed_planning
             if joined.isdisjoint(before.seen.missed_planning):
                 yield f"{version} answers another round than the one before, with no late site to plan for"
+            if record.discarded and study not in record.discarded.studies:
+                yield f"{version} answers another round than the one before, whose plan had no misfit"
             if not earlier.keys().isdisjoint(version.seen.missed_planning):
                 yield f"{version} was planned again without a site of the one before"
             lost -= version.sites(*CONTRIBUTED).keys()

@@ -3,6 +3,7 @@
 import gzip
 import hashlib
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 FILE, EPISODES = "record.jsonl.gz", "faults.jsonl"
 LOGS = "logs"
+_DISCARDED = re.compile(rb'"event":"plan discarded".*?"study":"(\w+)"')
 """A folder with SITE.json for each site, as `fedeffect site log --json` printed it after the run."""
 NO_ANSWER = 0
 
@@ -227,6 +229,13 @@ class Episode:
     whole: float
 
 
+@dataclass(frozen=True)
+class Discarded:
+    """The studies for which a coordinator logged that a plan did not suit a late site."""
+
+    studies: frozenset[str]
+
+
 RESIZES = ("grow", "shrink", "lone-folder", "lone-home")
 SEATING_S = 3.0
 """The coordinators record their seats a moment after they serve."""
@@ -247,9 +256,11 @@ class Record:
     phases: dict[str, float] = field(default_factory=dict)
     sent: dict[tuple[str, str | None], list[Sent]] = field(default_factory=lambda: defaultdict(list))
     """The summaries in the release logs, by site and study."""
+    discarded: Discarded | None = None
+    """None if the nodes' own logs were not kept."""
 
     @classmethod
-    def of(cls, lines: Iterable[Line | Episode | Sent]) -> Self:
+    def of(cls, lines: Iterable[Line | Episode | Sent | Discarded]) -> Self:
         began, *rest = lines
         assert isinstance(began, Began)
         record = cls(began)
@@ -270,6 +281,8 @@ class Record:
                     record.stalls.append(line)
                 case Phase():
                     record.phases[line.name] = line.at
+                case Discarded():
+                    record.discarded = line
                 case Episode():
                     record.episodes.append(line)
                 case Sent(kind="envelopes"):
@@ -316,8 +329,8 @@ class Record:
         return f"{call.actor}'s {call.verb} via {call.via or 'any'} at {start:.3f}-{end:.3f}"
 
 
-def read_lines(folder: Path) -> list[Line | Episode | Sent]:
-    """The record, the faults if they were logged, and the sites' release logs."""
+def read_lines(folder: Path) -> list[Line | Episode | Sent | Discarded]:
+    """The record and the sites' release logs, with the faults and the nodes' own logs if they were kept."""
     decoder, faults = msgspec.json.Decoder(Line), folder / EPISODES
     episodes = msgspec.json.Decoder(Episode).decode_lines(faults.read_bytes()) if faults.exists() else []
     sent = [
@@ -325,5 +338,8 @@ def read_lines(folder: Path) -> list[Line | Episode | Sent]:
         for log in (folder / LOGS).glob("*.json")
         for line in msgspec.json.decode(log.read_bytes(), type=list[Sent])
     ]
+    logs = [log.read_bytes() for log in folder.rglob("*.log")]
+    studies = (study for log in logs for study in _DISCARDED.findall(log))
+    discarded = [Discarded(frozenset(study.decode() for study in studies))] if logs else []
     with gzip.open(folder / FILE) as file:
-        return [*map(decoder.decode, file), *episodes, *sent]
+        return [*map(decoder.decode, file), *episodes, *sent, *discarded]

@@ -1054,6 +1054,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [omop-quoted-note-stops-site](omop-quoted-note-stops-site.md) | `omop_quoted_note_stops_site` (R26) |
 | [outcomes-coded-after-death](outcomes-coded-after-death.md) | `outcomes_coded_after_death` (W78) |
 | [prior-secondary-outcome-unbalances-arms](prior-secondary-outcome-unbalances-arms.md) | Leaving out earlier cases unbalanced a secondary outcome's arms |
+| [racing-tests](racing-tests.md) | Three tests raced, and two checks were too lax |
 | [restore-drops-offline-newcomer](restore-drops-offline-newcomer.md) | `restore_drops_offline_newcomer` (W77) |
 | [same-day-events-are-censored](same-day-events-are-censored.md) | `same_day_events_are_censored` (W79) |
 | [screen-arm-of-blanks-is-empty](screen-arm-of-blanks-is-empty.md) | `screen_arm_of_blanks_is_empty` (R27) |

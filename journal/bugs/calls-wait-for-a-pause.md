@@ -5,4 +5,4 @@ It was a known issue, and has no script. [reads-and-stalls](../reads-and-stalls.
 **What we tried.** On one machine it did not recur. The longest call in five pauses took 0.45 s, and in six kills of a coordinator's child processes 0.74 s.
 With nothing to trace, we found no cause and changed no timer.
 
-**Test.** `tests/faults/test_stalls.py` is marked as expected to fail. It passed both times that we ran it, so it does not yet show the bug.
+**Test.** A test was marked as expected to fail, but often passed, so it could show nothing. It is now the measurement `benchmarks.promises.pauses`, with five times the pauses.

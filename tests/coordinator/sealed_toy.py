@@ -15,11 +15,11 @@ from fedeffect.disclosure.sealing.batches import repeats
 from fedeffect.disclosure.sealing.envelopes import Scope, address, public_key
 from fedeffect.disclosure.sealing.masks import seal
 from fedeffect.disclosure.sealing.shares import give
-from fedeffect.disclosure.sealing.totals import impossible_sites, totals
+from fedeffect.disclosure.sealing.totals import impossible_sites, totals, unpacked
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sealed import Label
-from fedeffect.messages.sums import Layout, Part
+from fedeffect.messages.sums import LARGEST, Layout, Part
 from fedeffect.study.model import StudyError
 from fedeffect.wire.committee import EnvelopeKey, Parcel
 from tests.coordinator.toy import ToyCompute, ToySite
@@ -58,7 +58,11 @@ class Draws:
     def note(self, wanted, fixed, shares):
         check, known = self._world.check, self.repeats[wanted.scope]
         for at, batch in enumerate(wanted.batches):
-            if not wanted.probes:
+            if wanted.probes:
+                counts = [given[at] for _, given in shares.given if not wanted.count_shares]
+                is_blind = len(batch.sites) == 1 and not any(b"".join(counts))
+                check(is_blind, "blind probes", f"a probe opened counts of {batch.sites}")
+            else:
                 known.setdefault(batch, repeats(fixed)[batch])
             for hand, given in shares.given:
                 first = self._shares.setdefault(
@@ -68,6 +72,13 @@ class Draws:
             for site in batch.sites:
                 told = sum(0.5**repeat for each, repeat in known.items() if site in each.sites)
                 check(told < 2, "one draw", f"{site} has been opened in {known}")
+
+    def note_probes(self, summaries, probes):
+        """A probe has no place in the ledger, so its noise alone must hide the site's sums."""
+        for probe in unpacked(probes):
+            shown = (summaries[probe.sites[0]].arrays["sealed"] - probe.share).astype(float)
+            is_blind = np.median(np.abs(shown)) > LARGEST / 10_000
+            self._world.check(is_blind, "blind probes", f"a probe of {probe.sites} shows {shown}")
 
 
 class SealedCompute(ToyCompute):
@@ -110,7 +121,8 @@ class SealedCompute(ToyCompute):
 
     async def impossible_sites(self, round, summaries, probes):
         opened = Message.decode(await self._ledger.read_file(probes))
-        return impossible_sites(LAYOUT, await self._messages(summaries), opened)
+        self._draws.note_probes(sent := await self._messages(summaries), opened)
+        return impossible_sites(LAYOUT, sent, opened)
 
     async def next(self, round, summaries, opening):
         plan = await super().next(round, summaries, opening)

@@ -45,6 +45,27 @@ def test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move(m
     assert (doing(9), doing(30)) == ("computing", "offline")
 
 
+def test_a_site_that_is_answered_late_in_a_stall_has_as_long_to_move_as_the_first(monkeypatch):
+    presence = Presence(lambda: 1000, 0)
+
+    def poll(site, at, answered_at):
+        monkeypatch.setattr(waiting, "now", lambda: answered_at)
+        with presence.polled(site, Poll(), at):
+            pass
+
+    for site in "abcd":
+        poll(site, 0.9, 1)
+    poll("last", 1, 1 + presence.hold_s)
+    moves_at, seen = 1 + presence.hold_s + 3 * presence.beat_s + 1, {}
+    for at in range(5, 40):
+        if at > 1 + 3 * presence.beat_s:
+            presence.merge(dict.fromkeys("abcd", (0, Workload(kept_s=60))), at)
+        presence.take_account("own", presence.account(at), at)
+        seen[at] = presence.doing("last", "study/0", at)
+    assert {doing for at, doing in seen.items() if at < moves_at} == {"computing"}
+    assert seen[39] == "offline"
+
+
 @pytest.mark.parametrize(("alive", "lagging"), [("ab", set()), ("ac", {"c"}), ("c", set())])
 async def test_a_narrow_link_is_still_known_while_a_coordinator_is_silent(alive, lagging):
     ledger = SimpleNamespace(status=lambda: SimpleNamespace(name="a"))

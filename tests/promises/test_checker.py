@@ -1,19 +1,24 @@
 """Each check passes a sound record, and fails one that has been doctored to break its promise."""
 
+import gzip
+import subprocess
+import sys
 from functools import reduce
 
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.promises import outages, verdict
-from benchmarks.promises.estimates import Counts
+from benchmarks.promises.estimates import Counts, late_sites_only_add
 from benchmarks.promises.record import (
+    FILE,
     Answer,
     Audited,
     Began,
     Call,
     Cold,
     Content,
+    Discarded,
     Episode,
     Figures,
     Member,
@@ -29,6 +34,7 @@ from benchmarks.promises.record import (
     TableOne,
     Totals,
     Transfer,
+    read_lines,
 )
 
 ROWS = {"big": 7000, "mid": 2000, "small": 1000}
@@ -393,6 +399,46 @@ def test_a_recovered_rival_is_excused_only_if_a_bundle_shows_it_sealed(is_sealed
     lines["rival"] = replace(sent("mid", "late", "score", "rival"), recovered=True)
     lines["its bundle"] = Audited(file="another", sealed=("rival",) * is_sealed)
     assert ("sites_log_what_they_sent" in failed(lines)) != is_sealed
+
+
+def test_a_client_may_give_up_only_while_its_web_proxy_is_down():
+    def is_blamed(start, ended):
+        outage = Episode("proxy", (), start, ended, ended)
+        return "clients_fail_over" in failed(add(outage)(serve_throughout(sound())))
+
+    assert [is_blamed(9, 20), is_blamed(9, 15), is_blamed(20, 30)] == [False, True, True]
+
+
+@pytest.mark.parametrize(
+    ("missed_first", "missed_again", "sites", "logged", "is_sound"),
+    [
+        (("small",), (), STRICT.sites, {"late"}, True),
+        (("small",), (), STRICT.sites, set(), False),
+        ((), (), STRICT.sites, {"late"}, False),
+        (("small",), ("small",), STRICT.sites, {"late"}, False),
+        (("small",), ("mid",), STRICT.sites, {"late"}, False),
+        (("small",), (), (STRICT.sites[0], replace(DECLINED, site="mid"), STRICT.sites[2]), {"late"}, False),
+    ],
+)
+def test_a_version_may_change_round_only_for_a_logged_misfit_and_with_every_earlier_site(
+    missed_first, missed_again, sites, logged, is_sound
+):
+    def shown(at, version, content, missed):
+        published = seen("late", "published", version, False, version, content)
+        return call("show", at, "late", replace(published, missed_planning=missed))
+
+    lines = [sound()["began"], sound()["posed"], EARLY, replace(STRICT, sites=sites), Discarded(logged)]
+    lines += [shown(10, 1, "early", missed_first), shown(20, 2, "strict", missed_again)]
+    assert (not any(late_sites_only_add(Record.of(lines)))) == is_sound
+
+
+def test_a_discarded_plan_is_read_from_a_coordinators_log(tmp_path):
+    script = "log_as_json('coordinator', 'a', 'info'); log.info('plan discarded', extra={'study': 'late'})"
+    imports = "from fedeffect.support.logs import *; from fedeffect.coordinator.scheduling.stages import log"
+    with (tmp_path / "a.log").open("wb") as file:
+        subprocess.run([sys.executable, "-c", f"{imports}; {script}"], stderr=file, check=True)
+    (tmp_path / FILE).write_bytes(gzip.compress(b""))
+    assert read_lines(tmp_path) == [Discarded(frozenset({"late"}))]
 
 
 def test_every_check_has_a_doctored_record():

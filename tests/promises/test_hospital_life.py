@@ -5,13 +5,17 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from contextlib import AsyncExitStack
 from pathlib import Path
 from statistics import mode
 
 import aiohttp
+import msgspec
 import pytest
 
+from benchmarks.promises.record import EPISODES, Episode
+from benchmarks.promises.service import CUTS_OFF_CLIENTS
 from fedeffect.coordinator.cluster.address_book import LINGER_S
 from fedeffect.identity.home import Home
 from fedeffect.wire import routes
@@ -26,6 +30,7 @@ from tests.wire.tinyproxy import needs_tinyproxy, tinyproxy
 
 @needs_tinyproxy
 async def test_sites_and_analysts_work_through_a_web_proxy_that_restarts(tmp_path):
+    """It is down for longer than a client's patience, as it used to be only on a busy machine."""
     ports = []
 
     def prepare(nodes):
@@ -37,9 +42,13 @@ async def test_sites_and_analysts_work_through_a_web_proxy_that_restarts(tmp_pat
     async def restart(fleet, nodes):
         async with Dialler(fleet.home("operator")) as operator:
             await asyncio.sleep(8)
+            start = time.time()
             proxy.kill()
             await until(operator, routes.COORDINATORS, lambda health: health.sites_online == 0)
+            await asyncio.sleep(start + 11 - time.time())
             await asyncio.to_thread(proxy.start, ports)
+            outage = Episode(CUTS_OFF_CLIENTS, (), start, time.time(), time.time())
+            (tmp_path / EPISODES).write_bytes(msgspec.json.encode(outage))
             await until(operator, routes.COORDINATORS, lambda health: health.sites_online == len(nodes) - 3)
 
     with tinyproxy(tmp_path) as proxy:

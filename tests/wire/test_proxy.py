@@ -84,19 +84,23 @@ async def test_interception_is_named(net, tmp_path):
 
 
 async def test_a_proxy_that_hangs_is_tried_again_and_is_not_shown_the_mark(net, monkeypatch):
-    heads = []
+    heads = asyncio.Queue()
 
     async def hang(reader, writer):
-        heads.append(await reader.read())
+        heads.put_nowait(await reader.read())
         writer.close()
 
     monkeypatch.setattr(endpoint, "CONNECT_S", (0.1, 0.1))
     KeptMark(net.home).save("themark")
     async with await asyncio.start_server(hang, "127.0.0.1", 0) as server:
         net.proxy.serve(net.home.path, url=f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        async with Dialler(net.home, patience_s=60) as dialler, asyncio.timeout(60):
+            call = asyncio.create_task(dialler.fetch(routes.SUBMIT, b"hello"))
+            shown = [await heads.get() for _ in range(2)]
+            assert call.cancel()
         with pytest.raises(Unreachable, match="no answer in time"):
             await send(net.home)
-    assert len(heads) > 1 and b"themark" not in b"".join(heads)
+    assert b"themark" not in b"".join([*shown, *(heads.get_nowait() for _ in range(heads.qsize()))])
 
 
 @pytest.mark.parametrize("url", ["proxy:3128", "socks5://proxy", "http://ann:se/cret@proxy", ""])

@@ -5,11 +5,13 @@ import pytest
 
 from fedeffect.coordinator.scheduling.rounds import BAD_SUMS
 from fedeffect.disclosure.sealing.alone import open_alone
+from fedeffect.disclosure.sealing.masks import count_masks, masks
 from fedeffect.disclosure.sealing.totals import unpacked
 from fedeffect.exact.message import Message
 from fedeffect.messages.sums import LARGEST
 from tests.coordinator.sealed_toy import LAYOUT, LIMITS, sealed_summary_of
 from tests.coordinator.test_sealed_rounds import batches, start
+from tests.simulation.world import Violation
 
 
 @pytest.mark.parametrize("step", ["fit", "score"])
@@ -35,6 +37,16 @@ def test_the_site_is_found_and_left_out_of_that_round(simulated, step):
         else:
             assert await batches(net, study) == [("a b", 2)]
             assert BAD_SUMS.reason in str(await net.analyst.result(study))
+
+
+@pytest.mark.parametrize("opens", ["of_counts", "of_vector"])
+def test_the_simulator_notices_a_probe_that_shows_a_sites_sums(simulated, monkeypatch, opens):
+    def with_no_noise(probe, hand, *counts):
+        return (masks if counts else count_masks)(LAYOUT, probe._keys(hand))
+
+    monkeypatch.setattr(f"fedeffect.disclosure.sealing.shares._Probe.{opens}", with_no_noise)
+    with pytest.raises(Violation, match="blind probes"):
+        test_the_site_is_found_and_left_out_of_that_round(simulated, "score")
 
 
 def test_a_probe_shows_only_noise_of_a_sound_site():

@@ -242,7 +242,13 @@ class Presence:
             if now - self.lag_s - self._awaited[site] >= self._offline_s:
                 del self._awaited[site]  # its silence alone now tells every coordinator
         kept = {site: None for site, since in self._calls.values() if PROMPT_S < now - since < ABANDONED_S}
-        return Account(lag_s, [*kept], frozenset(overdue))
+        return Account(lag_s, [*kept, *self._answered_in_stall(now)], frozenset(overdue))
+
+    def _answered_in_stall(self, now: float) -> list[str]:
+        """These have three beats from their own answers, which may be after the others' excuse has ended."""
+        moving_s = 3 * self.beat_s
+        since, until = max(self._stalled_at, now - moving_s), self._stalled_at + moving_s + RETURN_S
+        return [site for site, at in self._awaited.items() if since < at < until] if since < until else []
 
     def _stalled_s(self, now: float) -> float:
         """How long most of this coordinator's sites have been away, which the gauge learns only afterwards.
