@@ -218,6 +218,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [open-privacy-holes](open-privacy-holes.md) | Privacy holes that stay open |
 | [outcomes-measured-again](outcomes-measured-again.md) | Outcomes' known bugs, measured again |
 | [answers-stand](answers-stand.md) | How does a late site adapt to a plan, so that the others need not answer again? |
+| [one-scheduler](one-scheduler.md) | Where does the wait go once answers stand, and what did each rule gain? |
 | [plans-that-suit](plans-that-suit.md) | A plan must suit the patients that it scores |
 | [policy-in-force](policy-in-force.md) | The policy in force is computed, and the file is the hospital's alone |
 | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) | Profiles, proxies and small groups: what stays open |

@@ -118,6 +118,19 @@ async def test_a_late_task_that_pauses_while_it_compiles_holds_up_no_other(site)
     assert (await site.script.answer("late")).route == "summary"
 
 
+async def test_a_cohort_that_is_being_compiled_outlasts_its_round(site):
+    site.start(
+        SLOW_COMPILER.replace(
+            "    for _ in", '    print("compiling", file=sys.stderr, flush=True)\n    for _ in'
+        )
+    )
+    site.script.post("s", first_step(question()))
+    await until(lambda: "compiling" in site.events)
+    site.script.tasks.clear()
+    assert (await site.script.ask("s", first_step(question()), 1)).route == "summary"
+    assert site.events.count("compiling") == 1
+
+
 def test_unpinned_cohorts_go_when_old_or_when_room_is_short(tmp_path):
     source = Source(path=str(hospitals.hospital(0, 2500)[0].write(tmp_path / "cdm")))
     cohorts = Cohorts(tmp_path / "cohorts", lambda: source)

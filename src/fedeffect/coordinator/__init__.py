@@ -1,6 +1,6 @@
 """A coordinator: it serves sites and readers, and drives its share of the studies. It never sees a row.
 
-To follow a study: `services.studies` queues it, `scheduling.driver` decides when it moves,
+To follow a study: `services.studies` queues it, `scheduling.scheduler` decides when it moves,
 `scheduling.stages` writes each move, and `services.sites` hands out its rounds and takes the answers.
 
 Each worker process imports this package afresh while a study waits, so it must not load the server.

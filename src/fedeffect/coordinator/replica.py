@@ -13,7 +13,6 @@ from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.cluster.seats import KeptSeat, KeyPair, Seats
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
-from fedeffect.coordinator.scheduling.ages import AgeKeeper
 from fedeffect.coordinator.scheduling.driver import Driver
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.retention import keep_tidy, shed_answers
@@ -85,7 +84,6 @@ class Coordinator:
         self.series = SeriesService(self.components, self.studies)
         self.network = NetworkService(self.components)
         self.dictionary = DictionaryService(self.components)
-        self._ages = AgeKeeper(self.components)
         self._driver = Driver(self.components, self._tell_sites)
 
     async def run(self) -> None:
@@ -99,7 +97,7 @@ class Coordinator:
             group.create_task(self._drive())
             group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
             group.create_task(despite_shortages(lambda: shed_answers(self.components)))
-            group.create_task(despite_shortages(self._ages.run))
+            group.create_task(despite_shortages(self._driver.note_ages))
             group.create_task(despite_shortages(self.components.ledger_cache.roster.keep_ready))
             group.create_task(
                 despite_shortages(lambda: self.components.seats.run(self.components.ledger_cache))
@@ -116,8 +114,6 @@ class Coordinator:
             for site in self._silent(study):
                 self.sites.board.note(study, site, is_wanted=study is after)
             self._tell_sites(study)
-        if before is None and isinstance(after, ActiveStudy):
-            self._ages.watch(after)
         if isinstance(before, LateStudy) and after is None:
             self.components.answer_store.log.clear_shelf(study.id)
         self._driver.moved(study.id, before, after)

@@ -364,7 +364,7 @@ class SiteNode:
                     job.state = "queued"
 
     def _drop_work(self) -> None:
-        self._scheduler.update((), time.monotonic())
+        self._scheduler.stop()
         self._finished.update(self._open_studies, self._revisable)
         self._revisable.clear()
         self._open_studies.clear()

@@ -151,7 +151,7 @@ def test_the_first_version_stands_if_a_revision_ends_early(simulated, monkeypatc
     async def failing(*arguments):
         raise ComputeError("singular")
 
-    monkeypatch.setattr("fedeffect.coordinator.scheduling.revisions.CLOCK_DOUBT_S", 100)
+    monkeypatch.setattr("fedeffect.coordinator.scheduling.scheduler.CLOCK_DOUBT_S", 100)
 
     @simulated(replicas=1)
     async def _(net):

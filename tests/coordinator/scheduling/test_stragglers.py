@@ -64,7 +64,7 @@ def test_rounding_makes_no_straggler(can_spare):
     assert is_awaited(after_rounds(100, 0.0, 0.5), Workload({"s/1": 0.5}), 0, can_spare)
 
 
-@pytest.mark.parametrize(("own_s", "awaited"), [(16, True), (48, False)])
+@pytest.mark.parametrize(("own_s", "awaited"), [(16, True), (24, False), (48, False)])
 def test_profile_allows_for_a_sites_one_off_costs(own_s, awaited):
     stragglers = Stragglers(0, 0, pace_after_peers("s/1", 5, 20, "profile"))
     assert is_awaited(stragglers, Workload({"s/1": own_s}), 20) == awaited
@@ -99,6 +99,39 @@ def test_a_study_answers_in_time_although_its_largest_site_is_slow(
         assert absent(await net.analyst.result(study, 1)) == lacks
         await net.analyst.until(study, lambda status: status.closed)
         assert absent(await net.analyst.result(study)) == []
+
+
+@pytest.mark.parametrize(("rule", "missed"), [({}, ()), ({"coverage": LENIENT}, ("s1",))])
+def test_a_site_that_slows_in_census_is_left_behind_only_if_the_rule_can_spare_it(
+    simulated, monkeypatch, rule, missed
+):
+    monkeypatch.setattr(toy, "STEPS", ("profile", "fit", "census", "score"))
+
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE)
+        site, study = net.sites["s1"], await net.analyst.submit("k", **rule)
+        while (study, "fit") not in site.answered:
+            await asyncio.sleep(0.001)
+        site.took_s = 40
+        assert (await net.analyst.until(study)).missed_planning == missed
+
+
+def test_a_straggler_is_told_that_planning_will_go_on_without_it(simulated, monkeypatch):
+    monkeypatch.setattr(toy, "STEPS", MANY_STEPS)
+
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(
+            {name: {"rows": 1000, "took_s": 1} for name in FIVE} | {"slow": {"rows": 1000, "took_s": 99}}
+        )
+        study = await net.analyst.submit("k")
+        await net.analyst.until(study, lambda status: status.progress.step == "learn 3")
+        await asyncio.sleep(0.5)
+        assert [task.need for name in ("s1", "slow") for task in net.sites[name].tasks] == ["usual", "spare"]
+        await net.analyst.until(study, lambda status: status.progress.step == "score")
+        await asyncio.sleep(5)
+        assert [task.need for task in net.sites["slow"].tasks] == ["blocking"]
 
 
 def test_the_largest_site_is_left_behind_when_it_is_three_times_slow(simulated, monkeypatch):

@@ -1,7 +1,15 @@
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.site.tasks.scheduler import LAG_S, SPARE_WAIT_S, STALLED_S, Job, Scheduler
+from fedeffect.site.tasks.scheduler import (
+    ENDLESS_S,
+    LAG_S,
+    SPARE_WAIT_S,
+    STALLED_S,
+    UNLISTED_S,
+    Job,
+    Scheduler,
+)
 from fedeffect.wire.site_api import Task
 
 
@@ -175,6 +183,35 @@ def test_long_tasks_share_the_threads_with_another_analyst_and_then_take_them_ba
     scheduler.update(long, 211)
     run_for(scheduler, in_hand[:-1], 211, 213, threads)
     assert run_for(scheduler, in_hand[:-1], 213, 214, threads) == {"ann": threads}
+
+
+@pytest.mark.parametrize(
+    ("other", "waits_s"),
+    [
+        ({"final": True, "need": "blocking", "rows": 500}, ENDLESS_S),
+        ({"final": True, "need": "blocking", "rows": 100}, 10),
+        ({"rows": 1000}, 10),
+    ],
+)
+def test_score_runs_to_its_end_unless_another_analysts_task_is_far_shorter(other, waits_s):
+    scheduler, in_hand, score = Scheduler(), [], task("a", final=True, need="blocking", rows=1000)
+    scheduler.update([score], 0)
+    run_for(scheduler, in_hand, 0, 10, 1)
+    scheduler.update([score, task("b", "bob", **other)], 10)
+    assert "bob" not in run_for(scheduler, in_hand, 10, int(waits_s), 1)
+    assert run_for(scheduler, in_hand, int(waits_s), int(waits_s) + 1, 1) == {"ann": 0, "bob": 1}
+
+
+def test_a_cohort_is_wanted_for_as_long_as_its_study_has_tasks():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    job = scheduler.take(0)
+    for now, tasks in ((1, []), (UNLISTED_S, [replace(task("a"), round=1)]), (2 * UNLISTED_S - 1, [])):
+        scheduler.update(tasks, now)
+        assert job.prepares and not job.wanted
+        assert [each.round for each in scheduler.activity(now) if each.state == "computing"] == [0]
+    scheduler.update([], 2 * UNLISTED_S)
+    assert not job.prepares
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an analyst's long tasks pause together")

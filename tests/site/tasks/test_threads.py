@@ -71,7 +71,7 @@ async def site(tmp_path):
         yield hospital
 
 
-@pytest.mark.parametrize(("share", "gives_way"), [(0.1, False), (0.95, True)])
+@pytest.mark.parametrize(("share", "gives_way"), [(0.1, False), (0.8, False), (0.95, True)])
 async def test_studies_overlap_and_memory_delays_them_but_declines_none(site, share, gives_way):
     site.start(MEET_UNLESS_SEED_0.format(share=share))
     await site.script.ask("clears", first_step(question()))

@@ -19,13 +19,10 @@ class Bounder:
         self._components, self._nudge = components, nudge
         self._working: dict[ActiveStudy, asyncio.Task[None]] = {}
 
-    def is_bounded(self, active: ActiveStudy) -> bool:
-        """If it is not, the work begins. Doing it on submission would take a second at 1,000 sites."""
-        if active in self._working:
-            return False
-        if unknown := active.unbounded(self._components.ledger_cache.roster):
+    def begin(self, active: ActiveStudy) -> None:
+        """Doing this on submission would take a second at 1,000 sites."""
+        if active not in self._working:
             self._working[active] = asyncio.create_task(self._try(active))
-        return not unknown
 
     def studies(self) -> set[str]:
         return {active.id for active in self._working}

@@ -25,8 +25,10 @@ LAGS_AT = 2.0
 BULK = 0.8
 """But a site with this share of the patients may take as long as its size explains."""
 AILS_AT = 3.0
-"""It ails at this multiple of the sites up to twice its size, as machines differ twofold. That is squared in
-Profile, where a site may have one-off costs. Until half have answered, only the square counts."""
+"""It ails at this multiple of the sites up to twice its size, as machines differ twofold. Until half have
+answered, only the square counts."""
+ONE_OFF_S = 15.0
+"""In Profile a site may have one-off costs. It has the square there too, if that adds no more than this."""
 BRIEF_S = 1.0
 """A busy machine can stretch any task to this, so one that is no longer is no sign that a site ails."""
 LEAST_PATIENCE_S = 3.0
@@ -49,7 +51,7 @@ class RoundPace:
         self.seconds: dict[str, float] = {}
         self.elsewhere_s: dict[str, float] = {}
         """How long the round has stood still while each silent site computed another study's task."""
-        self._step, self._rows = step, rows
+        self.step, self._rows = step, rows
         self._bulk_rows = BULK * sum(rows.values())
         self._answered: list[tuple[float, int]] = []
         self._keeping_up: list[tuple[float, int]] | None = None
@@ -76,11 +78,15 @@ class RoundPace:
             allowed_s = max(allowed_s, self._usual_for_size_s(site))
         return own_s - usual_s if own_s > allowed_s else 0.0
 
-    def ailing_s(self, site: str) -> float:
-        usual_s = self._usual_for_size_s(site)
-        own_s = self.seconds.get(site, 0.0)
-        multiple = AILS_AT if self._is_half_done and self._step != "profile" else AILS_AT**2
-        return own_s - usual_s if own_s > BRIEF_S and own_s >= multiple * usual_s else 0.0
+    def ailing_s(self, site: str, *, is_known_slow: bool = False) -> float:
+        own_s, usual_s = self.seconds.get(site, 0.0), self._usual_for_size_s(site)
+        allowed_s = AILS_AT**2 * usual_s
+        if self._is_half_done and is_known_slow:
+            allowed_s = LAGS_AT * usual_s
+        elif self._is_half_done:
+            one_off_s = ONE_OFF_S if self.step == "profile" else 0.0
+            allowed_s = max(AILS_AT * usual_s, min(allowed_s, usual_s + one_off_s))
+        return own_s - usual_s if own_s > BRIEF_S and own_s >= allowed_s else 0.0
 
     def _usual_for_size_s(self, site: str) -> float:
         own_rows, others = self._rows[site], self._those_keeping_up()
@@ -146,11 +152,13 @@ class Stragglers:
             used_s = AILING_S if presence.is_slow(site, now) else 0.0
             if used_s + self._lag_s.get(site, 0.0) + self.pace.lag_s(site) >= patience_s:
                 lagging.add(site)
-            ailing_s = self._ailing_s.get(site, 0.0) + self.pace.ailing_s(site)
+            ailing_s = self._ailing_s.get(site, 0.0) + self.pace.ailing_s(site, is_known_slow=bool(used_s))
             if ailing_s and used_s + ailing_s >= min(patience_s, AILING_S):
                 ailing.add(site)
-        if lagging and not can_spare(unable | lagging | ailing):
+        if (lagging or ailing) and not can_spare(unable | lagging | ailing):
             lagging.clear()
+            if self.pace.step == "census":  # its work there is most of Score's, and its counts fix the plan
+                ailing.clear()
         for site in sorted(lagging | ailing):
             self.left_behind.add(site)
             presence.found_slow(site, now)

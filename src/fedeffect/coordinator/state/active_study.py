@@ -83,8 +83,6 @@ class ActiveStudy:
         """It gave its place up, and could now open another round."""
         self.has_requeued = False
         self.need: Need = "spare" if self.is_late else "usual"
-        self.able: frozenset[str] = frozenset()
-        """The silent sites that could answer, as of `weighed_at`."""
         self.weighed_at = -math.inf
         self._need_for: object = None
         untold = (site for site, each in participants.items() if each.table_rows or not each.pin)
@@ -212,6 +210,12 @@ class ActiveStudy:
     def has_news(self) -> bool:
         return len(self.answers) > len(self.counted)
 
+    def _need_of(self, site: str) -> Need:
+        """A planning round will close without a straggler, unless it cannot."""
+        assert self.stage.round is not None
+        is_left = site in self.stragglers.left_behind and site not in self.stage.planned_for
+        return "spare" if is_left and not self.stage.round.final and self.need != "blocking" else self.need
+
     def task(self, site: str, committee: str | None) -> Task:
         assert self.stage.round is not None
         return Task(
@@ -223,7 +227,7 @@ class ActiveStudy:
             title=self.submitted.title,
             final=self.stage.round.final,
             late=self.is_late,
-            need=self.need,
+            need=self._need_of(site),
             rows=self.participants[site].rows,
             pin=self.participants[site].pin,
             dry_run=self.submitted.dry_run,

@@ -136,6 +136,9 @@ class LedgerCache:
     def is_current(self, active: ActiveStudy) -> bool:
         return active.id in self.lines and self.lines[active.id].number == active.number
 
+    def noted_age_s(self, study: str) -> float:
+        return records.noted_age_s(self.view, study)
+
     def is_over(self, round: RoundKey) -> bool:
         if (line := self.lines.get(round.study)) is None:
             return self.loaded and self.view.get(records.STUDIES + round.study) is not None

@@ -208,6 +208,7 @@ class Responder:
         aside: Aside = nullcontext,
         crowded: Callable[[], bool] = lambda: False,
         *,
+        cohort_wanted: Callable[[], bool] | None = None,
         may_be_covered: bool = False,
         seating: str = "",
     ) -> ProposedSummary | ProposedRefusal:
@@ -227,7 +228,7 @@ class Responder:
                 return ProposedRefusal(task, pin, "declined", reason, question)
             if self.approvals.is_rejected(task.study):
                 raise _Rejected
-            cohorts = self._cohorts_of(task, question, policy, wanted)
+            cohorts = self._cohorts_of(task, question, policy, cohort_wanted or wanted)
             if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
                 if task.pin:  # nobody is asked to approve a study whose table is gone
                     self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)

@@ -12,7 +12,8 @@ within each need the rounds that shape the models, which are short and hold up e
 which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
 A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
 
-A long task is charged as it goes, and pauses for any analyst who has had less time.
+A long task is charged as it goes, and pauses for any analyst who has had less time. But Score runs to its
+end before another of like size, since taking turns would make them all finish last.
 
 journal/site-scheduling.md compares these rules with others. The constants' values are judgements.
 """
@@ -23,7 +24,7 @@ from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from fedeffect.site.tasks.stopwatch import Stopwatch
-from fedeffect.wire.api import Trouble
+from fedeffect.wire.api import MAX_TASKS, Trouble
 from fedeffect.wire.committee import circumstances
 from fedeffect.wire.site_api import Activity, Doing, Task
 
@@ -35,6 +36,10 @@ LAG_S = 3.0
 """How far need may put one analyst's time ahead of another's: about one large task."""
 LONG_S = 3.0
 """A task that has computed for less is about to end, as most do, and is not paused for another analyst."""
+SMALLER, ENDLESS_S = 4, 300.0
+"""Score does pause for another analyst's that has so many times fewer rows, or once it has run so long."""
+UNLISTED_S = 30.0
+"""A study that has had no task here for longer may have ended. Some rounds ask only a few sites."""
 SPARE_WAIT_S = 300.0
 """If no spare task has finished for this long, one takes its turn with the others."""
 STALLED_S = 0.5
@@ -71,6 +76,10 @@ class Job:
     """This machine lacked the study's table, and the network knew of no other that might have it."""
     wanted: bool = True
     """The computing thread reads this between blocks of rows."""
+    prepares: bool = True
+    """Its study goes on, so the cohort is wanted even once its round has closed."""
+    cramped: bool = False
+    """Memory is short, so it pauses for those ahead."""
     request: bytes | None = None
     overdue: bool = False
     yields: bool = False
@@ -100,7 +109,7 @@ class Job:
 
     @property
     def is_spare(self) -> bool:
-        return (self.task.late or self.task.need == "spare") and not self.overdue
+        return (self.task.late or self.task.need == "spare") and self.wanted and not self.overdue
 
     @property
     def is_blocking(self) -> bool:
@@ -111,12 +120,18 @@ class Job:
         """The lowest goes first."""
         return not self.is_blocking, self.task.final, self.task.rows if self.is_blocking else 0
 
+    def gives_way_to(self, other: "Job", now: float) -> bool:
+        """Whether it may pause for another analyst's task."""
+        if not (self.task.final and other.task.final) or self.stopwatch.seconds(now) >= ENDLESS_S:
+            return True
+        return SMALLER * other.task.rows < self.task.rows or (other.is_blocking and not self.is_blocking)
+
     def must_pause(self, in_hand: Sequence["Job"], now: float) -> bool:
         """Whether it should pause for those ahead. Not for a stalled one, which may need a lock that
         this holds."""
         ahead = takewhile(lambda job: job is not self, by_precedence(in_hand))
         moves = [max(job.began_at, job.moved_at) for job in ahead if not job.paused]
-        return (self.is_spare or self.yields) and bool(moves) and now < min(moves) + STALLED_S
+        return (self.is_spare or self.yields or self.cramped) and bool(moves) and now < min(moves) + STALLED_S
 
 
 def by_precedence(in_hand: Iterable[Job]) -> list[Job]:
@@ -133,6 +148,8 @@ class _Lead(NamedTuple):
 @dataclass
 class Scheduler:
     jobs: dict[tuple[str, int, str], Job] = field(default_factory=dict)
+    _closed: dict[Job, float] = field(default_factory=dict)
+    """The tasks in hand whose rounds have closed, and when each one's study was last listed."""
     _tags: dict[str, float] = field(default_factory=dict)
     _leads: dict[str, _Lead] = field(default_factory=dict)
     _turn: float = 0.0
@@ -166,13 +183,22 @@ class Scheduler:
             if job.state == "waits_to_seal" and job.begun_in != circumstances(task.committee, decisions):
                 job.state = "queued"
         for job in before.values():
-            job.wanted = False
+            job.wanted, self._closed[job] = False, asked_at
         listed = {job.task.study for job in self.jobs.values()}
+        for job, listed_at in self._closed.items():
+            self._closed[job] = asked_at if job.task.study in listed else listed_at
+            job.prepares = asked_at < self._closed[job] + UNLISTED_S
+        self._closed = {job: at for job, at in self._closed.items() if job.state == "computing"}
         self._leads = {
             owner: lead._replace(listed_at=asked_at) if lead.study in listed else lead
             for owner, lead in self._leads.items()
             if lead.study in listed or asked_at < lead.listed_at + LEAD_S
         }
+
+    def stop(self) -> None:
+        for job in (*self.jobs.values(), *self._closed):
+            job.wanted = job.prepares = False
+        self.jobs, self._closed = {}, {}
 
     def keep_requests(self, requests: Mapping[str, bytes]) -> None:
         room = MOST_REQUEST_BYTES - sum(len(job.request or b"") for job in self.jobs.values())
@@ -212,7 +238,7 @@ class Scheduler:
         if not job.is_spare:
             self._begin_turn(job, least, now)
         job.state, job.began_at, job.stopwatch = "computing", now, Stopwatch(now)
-        job.yields, job.charged_s = False, 0.0
+        job.yields, job.cramped, job.charged_s = False, False, 0.0
         job.begun_in = circumstances(job.task.committee, self._decisions)
         return job
 
@@ -231,10 +257,14 @@ class Scheduler:
 
         present = {job.task.owner for job in in_hand}
         rivals = [*in_hand, *(job for job in ready if job.task.owner not in present and not job.alone)]
-        least = min(map(tag, rivals))
         for job in long:  # all of an analyst's pause together, since even one would take most of the GIL
-            job.yields |= tag(job) > least + LAG_S
-        if sum(not job.yields for job in in_hand) >= threads or not any(job.yields for job in in_hand):
+            job.yields |= any(tag(job) > tag(each) + LAG_S and job.gives_way_to(each, now) for each in rivals)
+        paused = [job for job in in_hand if job.yields]
+        rivals = [
+            each for each in rivals if each in in_hand or all(job.gives_way_to(each, now) for job in paused)
+        ]
+        least = min(map(tag, rivals))
+        if sum(not job.yields for job in in_hand) >= threads or not paused:
             return None
         first = min((job for job in rivals if job.yields or job not in in_hand), key=tag)
         if first not in in_hand:
@@ -277,6 +307,7 @@ class Scheduler:
         return [job for job in self.jobs.values() if job.state == state]
 
     def activity(self, now: float) -> tuple[Activity, ...]:
+        closed = [job for job in self._closed if job.is_computing] if len(self.jobs) < MAX_TASKS else []
         return tuple(
             Activity(
                 study=job.task.study,
@@ -284,7 +315,7 @@ class Scheduler:
                 state=job.told_state,
                 computed_s=job.stopwatch.told_s(now) if job.is_computing else 0.0,
             )
-            for job in self.jobs.values()
+            for job in (*self.jobs.values(), *closed)
             if job.state != "answered"
         )
 

@@ -10,6 +10,7 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -41,8 +42,8 @@ T = TypeVar("T")
 UNSENT_AT_ONCE = 8
 """Tasks in hand or being sent. Summaries must not pile up behind a slow link."""
 ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
-"""Shares of the memory limit: a second task starts only below the first, and stops above the second. Above
-the third, a task that has run beside another starts again alone."""
+"""Shares of the memory limit: a second task starts only below the first, and pauses above the second. Above
+the third it gives up its work, and starts again alone."""
 KEPT_FOR_NEXT = 0.3
 """Below this share, freed memory stays with the process until it is idle: fresh pages are slow to get."""
 _PAUSE_S = 0.02
@@ -92,7 +93,7 @@ class Worker:
                     self.in_hand.append(job := await self._next_job())
                     tasks.create_task(self._do(job))
         finally:
-            self.scheduler.update((), time.monotonic())
+            self.scheduler.stop()
             await asyncio.to_thread(self.responder.stop_reading)
             await asyncio.to_thread(self._task_threads.close)
             self.responder.cores.rest(0)
@@ -253,6 +254,7 @@ class Worker:
                     watch.wanted,
                     aside,
                     watch.crowded,
+                    cohort_wanted=partial(watch.wanted, for_study=True),
                     may_be_covered=not job.uncovered,
                     seating=committee.seating,
                 )
@@ -316,7 +318,6 @@ class _Watch:
     resources: Resources = field(default_factory=Resources)
     _pausing: threading.Lock = field(default_factory=threading.Lock)
     _may_pause: bool = False
-    _had_company: bool = False
     _gave_way: bool = False
 
     @contextmanager
@@ -328,10 +329,11 @@ class _Watch:
         finally:
             self._may_pause = False
 
-    def wanted(self) -> bool:
+    def wanted(self, *, for_study: bool = False) -> bool:
+        """Work that is `for_study` outlasts its round."""
         with self._pausing:
             while (
-                (wanted := self._is_wanted())
+                (wanted := self._is_wanted(for_study))
                 and self._may_pause
                 and self.job.must_pause(self._in_hand(), time.monotonic())
             ):
@@ -343,13 +345,16 @@ class _Watch:
     def crowded(self) -> bool:
         return sum(not (job.is_spare or job.yields) for job in self._in_hand()) > 1
 
-    def _is_wanted(self) -> bool:
+    def _is_wanted(self, for_study: bool) -> bool:
         """Short of memory, the lesser of two tasks gives way; only a task on its own is ever declined."""
-        first, *others = by_precedence(self._in_hand())
-        self._had_company |= bool(others)
-        if self._had_company and memory_share(self.resources) > (TIGHT if first is self.job else CROWDED):
-            self._gave_way, self.job.alone = True, not self.job.is_spare
-        return self.job.wanted and not self._gave_way and not self.worker.is_withdrawn()
+        job = self.job
+        share = 0.0 if by_precedence(self._in_hand())[0] is job else memory_share(self.resources)
+        job.cramped = share > CROWDED
+        if share > TIGHT:
+            self._gave_way, job.alone = True, not job.is_spare
+        return (job.prepares if for_study else job.wanted) and not (
+            self._gave_way or self.worker.is_withdrawn()
+        )
 
     def _in_hand(self) -> list[Job]:
         return list(self.worker.in_hand) or [self.job]

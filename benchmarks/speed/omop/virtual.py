@@ -1,0 +1,326 @@
+"""The OMOP hour in virtual time, on the production coordinator and the sites' own scheduler.
+
+\b
+python -m benchmarks.speed.omop.virtual 0 1 2 3
+
+Arrivals, faults and the measure are those of `benchmarks.speed.omop`, for each seed. The statistics are toys,
+which take the time that the real ones were measured to. There is one coordinator, no site lacks memory, and a
+crash is a freeze. A plan is taken to suit late sites unless they hold over `--misfit` of the patients.
+"""
+
+import asyncio
+import json
+import logging
+import math
+import os
+import random
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from unittest import mock
+
+import click
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.speed.omop import traffic
+from benchmarks.speed.omop.world import network
+from benchmarks.speed.record import Outcome
+from benchmarks.speed.report import forced_s, spread
+from benchmarks.speed.trouble import Schedule
+from fedeffect.coordinator.compute.interface import EncodedStep
+from fedeffect.coordinator.services.denied import Denied
+from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.roster import Roster
+from fedeffect.exact.message import canonical_json
+from fedeffect.site.tasks.scheduler import Scheduler
+from fedeffect.site.tasks.stopwatch import coarse_s
+from fedeffect.wire import api, site_api
+from tests.coordinator import toy
+from tests.simulation.loop import now
+from tests.simulation.world import simulate
+
+SITES, STUDIES, OFFLINE, SLOW = 40, 40, 3, 2
+SPARSE_ROUNDS = 12
+STEPS = ("profile", *["sparse"] * SPARSE_ROUNDS, "propose", *["fit"] * 9, "census", "score")
+SLICE_S, CLOSING_S, END_S = 0.25, 0.25, 9000
+SHARED_PACE = 0.72  # of each of two tasks that compute at once
+MEASURED_ROWS = 61_000
+
+
+def cost_s(step: str, rows: int, people: int) -> float:
+    """At a healthy site with so many rows in the cohort, and people in its tables."""
+    size = rows / MEASURED_ROWS
+    return {
+        "compile": 1 + people / 8e6 * 5 + rows / 113e3 * 5,
+        "profile": 0.15 + rows / 1e5,
+        "sparse": (0.06 + 0.3 * size) / 1.3,
+        "own steps": 0.1 + 1.5 * size,
+        "propose": 0.3 + 0.4 * min(rows, 3e5) / MEASURED_ROWS,
+        "fit": 0.05 + 0.15 * min(rows, 6e4) / MEASURED_ROWS,
+        "census": (0.25 + 1.3 * size) / 1.5,
+        "score": (1 + 11.5 * size) / (2.5 if people >= 1e6 else 1.4),
+    }[step]
+
+
+class Compute(toy.ToyCompute):
+    def __init__(self, ledger, misfit):
+        super().__init__(ledger, CLOSING_S)
+        self._misfit = misfit
+
+    async def first(self, question, registered=None, dry_run=False, analyst=""):
+        return EncodedStep("profile", canonical_json([question]), b"[0, []]", None, False)
+
+    async def next(self, round, summaries, opening):
+        await asyncio.sleep(self.took_s)
+        at, largest = json.loads(await self._ledger.read_file(round.memo))
+        if at == 0:
+            read = await self._read(summaries)
+            largest = sorted(read, key=lambda site: -read[site]["rows"])[:3]
+        step = STEPS[at + 1]
+        request, memo = canonical_json([round.request, sorted(summaries)]), canonical_json([at + 1, largest])
+        return EncodedStep(
+            step, request, memo, tuple(largest) if step == "propose" else None, step == "score"
+        )
+
+    async def misfits(self, round, summaries, opening, estimate, missed):
+        rows = {site: each["rows"] for site, each in (await self._read(summaries)).items()}
+        return ["size"] * (sum(rows[site] for site in missed) > self._misfit * sum(rows.values()))
+
+
+class Site(toy.ToySite):
+    """It runs at `pace`, which is 0 while it is down. A study's title is its place in `cohorts`."""
+
+    def __init__(self, world, name, people, cohorts):
+        super().__init__(world, name, people)
+        self.cohorts, self.pace = cohorts, 1.0
+        self._scheduler, self._in_hand, self._running = Scheduler(), [], set()
+        self._kept, self._sparse_rounds, self._to_prepare_s, self._has_own_steps = set(), {}, {}, set()
+
+    def start(self):
+        self._spawn(self._poll())
+
+    def _spawn(self, work):
+        self._running.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._running.discard)
+
+    async def _thawed(self):
+        while not self.pace:
+            await asyncio.sleep(1)
+
+    async def _poll(self):
+        cursor = ""
+        while True:
+            await self._thawed()
+            asked_at = now()
+            poll = site_api.Poll(
+                cursor=cursor, activity=self._scheduler.activity(now()), protocol=api.PROTOCOL
+            )
+            work = await self.call(lambda c, poll=poll: c.sites.poll(self.name, poll), 8)
+            cursor = work.cursor
+            await self._thawed()
+            self._scheduler.update(work.tasks, asked_at)
+            self._begin()
+
+    def _begin(self):
+        while job := self._scheduler.take(now(), self._in_hand):
+            self._in_hand.append(job)
+            self._spawn(self._do(job))
+
+    def _preparing_s(self, task, rows):
+        """What is left of the work that all of a study's later tasks share."""
+        left_s = self._to_prepare_s.setdefault(task.study, cost_s("compile", rows, self.rows))
+        is_late = self._sparse_rounds.get(task.study, 0) < SPARSE_ROUNDS
+        if is_late and task.step not in ("profile", "sparse") and task.study not in self._has_own_steps:
+            self._has_own_steps.add(task.study)
+            left_s += cost_s("own steps", rows, self.rows)
+        return left_s
+
+    async def _do(self, job):
+        task = job.task
+        rows = self.cohorts[int(task.title)][self.name]
+        own_s = 0.03 if (task.study, task.request) in self._kept else cost_s(task.step, rows, self.rows)
+        left_s = own_s + self._preparing_s(task, rows)
+        while left_s > 1e-6 and (job.wanted or (job.prepares and left_s > own_s)):
+            job.paused = job.must_pause(self._in_hand, now())
+            job.moved_at = job.moved_at if job.paused else now()
+            is_alone = sum(not each.paused for each in self._in_hand) < 2
+            rate = (not job.paused) * self.pace * (1 if is_alone else SHARED_PACE)
+            await asyncio.sleep(step_s := min(SLICE_S, left_s / rate) if rate else SLICE_S)
+            left_s -= rate * step_s
+            job.stopwatch.tick(now(), counts=bool(rate))
+            self._to_prepare_s[task.study] = max(left_s - own_s, 0)
+        if left_s > own_s + 1e-6:  # a cohort that is half compiled is lost
+            del self._to_prepare_s[task.study]
+        self._in_hand.remove(job)
+        self._scheduler.charge(job, seconds := job.stopwatch.seconds(now()))
+        job.state, job.paused = "sending", False
+        self._begin()
+        if job.wanted:
+            self._kept.add((task.study, task.request))
+            self._sparse_rounds[task.study] = self._sparse_rounds.get(task.study, 0) + (task.step == "sparse")
+            await self._send(task, toy.summary_of(self.name, task.request, rows), coarse_s(seconds))
+            self._scheduler.put_back(job, "answered", now())
+
+    async def _send(self, task, content, seconds):
+        extract = site_api.Extract(table=str(self.rows), date=self.date)
+
+        def summarise(coordinator):
+            chunks = toy.chunks(content)
+            return coordinator.sites.summarise(self.name, toy.key_of(task), chunks, "pin", seconds, extract)
+
+        with suppress(Denied):
+            await self.call(summarise, 8)
+
+    async def suffer(self, spells, began):
+        for spell in spells:
+            await asyncio.sleep(began + spell.start_s - now())
+            self.pace = spell.pace
+            await asyncio.sleep(began + spell.end_s - now())
+            self.pace = 1
+
+
+@dataclass(frozen=True)
+class Waited:
+    seed: int
+    at_s: float
+    rule: float | None
+    forced_s: float
+    beyond_s: float
+    floor_s: float
+    """The same, were planning free and this study alone."""
+    plans: int
+    covered: float
+    """The share of the patients in version 1."""
+    timeline: str
+
+
+def cohort_of(question, people):
+    """Each site's rows, from the sizes of the cohorts in the real benchmark."""
+    pair, draws = (question.target, question.comparator), random.Random(question.target + question.comparator)
+    usual = 850e3 if pair == ("alfazide", "bravozide") else 650e3
+    rows = {"golfoxib": 55e3, "indiaparin": 1.9e6}.get(question.target, usual)
+    return {
+        site: max(int(size / 60e6 * rows * math.exp(draws.gauss(0, 0.25))), 21)
+        for site, size in people.items()
+    }
+
+
+@dataclass(frozen=True)
+class Alone:
+    """Stands for a schedule, in which a site is down until it could have compiled and scored one study."""
+
+    schedule: Schedule
+    rows: dict[str, int]
+
+    def down_for_s(self, site, at_s):
+        left_s = sum(cost_s(step, self.rows[site], self.schedule.rows[site]) for step in ("compile", "score"))
+        time = at_s
+        for spell in self.schedule.troubles(site, at_s, math.inf):
+            start_s = max(spell.start_s, time)
+            if left_s <= start_s - time:
+                break
+            left_s -= start_s - time
+            if left_s <= spell.pace * (spell.end_s - start_s):
+                return start_s + left_s / spell.pace - at_s
+            left_s, time = left_s - spell.pace * (spell.end_s - start_s), spell.end_s
+        return time + left_s - at_s
+
+
+async def follow(world, schedule, began, number, arrival, rows):
+    await asyncio.sleep(began + arrival.at_s - now())
+    analyst, rule = toy.Analyst(world, f"analyst-{arrival.analyst}"), arrival.coverage
+    study = await analyst.submit(
+        str(number), seed=number, title=str(number), **({"coverage": rule} if rule else {})
+    )
+    found = await analyst.call(lambda c: c.studies.wait(study, None, 0, 0))
+    while found.latest.state == "pending" and now() < END_S:
+        found = await analyst.call(lambda c: c.studies.wait(study, None, 30, 0), 40)
+    waited_s = now() - began - arrival.at_s
+    assert found.latest.state in ("published", "pending"), found.latest.reason
+    outcome = Outcome(number, 0, study, arrival.at_s, rule, [])
+    cohorts = {site: (size, 0) for site, size in rows.items()}
+    forced, floor = (forced_s(each, outcome, cohorts) for each in (schedule, Alone(schedule, rows)))
+    stages = records.stages_of(await analyst.call(lambda c: c.components.ledger_cache.sync()), study)
+    firsts = {each.round.step: each.age_s for each in reversed(stages) if each.round}
+    return Waited(
+        schedule.seed,
+        arrival.at_s,
+        rule and rule["min_patient_share"],
+        forced,
+        waited_s - forced,
+        floor - forced,
+        len({each.planned_after for each in stages}),
+        1 - sum(rows[site] for site in found.latest.absent) / sum(rows.values()),
+        ", ".join(f"{step} {age_s:.0f}" for step, age_s in reversed(firsts.items())),
+    )
+
+
+async def hour(waits, seed, misfit, world):
+    people = {site.name: site.patients for site in network(1, SITES, 0).sites}
+    arrivals = [each for each in traffic.week(STUDIES, STUDIES, seed) if each.kind == "study"]
+    cohorts = [cohort_of(each.question, people) for each in arrivals]
+    schedule = Schedule(people, OFFLINE, SLOW, seed)
+
+    def bounding(_, question, sites, participants, *rest):
+        rows = cohorts[question.seed]
+        return lambda: {
+            s: replace(participants[s], rows=int(1.02 * rows[s]), table_rows=people[s]) for s in sites
+        }
+
+    toy.install(world, compute=partial(Compute, misfit=misfit))
+    world.boot_all()
+    await world.all_serving(10)
+    sites = [Site(world, name, size, cohorts) for name, size in people.items()]
+    for site in sites:
+        await site.register()
+        site.start()
+    troubles = [asyncio.create_task(site.suffer(schedule.spells[site.name], now() + 10)) for site in sites]
+    await asyncio.sleep(10)
+    with mock.patch.object(Roster, "bounding", bounding):
+        studies = enumerate(zip(arrivals, cohorts, strict=True))
+        waits += await asyncio.gather(*(follow(world, schedule, now(), at, *each) for at, each in studies))
+    for task in troubles:
+        task.cancel()
+
+
+def run(misfit: float, seed: int) -> list[Waited]:
+    logging.disable()
+    with mock.patch("gc.disable"):  # an hour's garbage does not fit
+        simulate(partial(hour, waits := [], seed, misfit), seed, sizes=(1,))
+    return waits
+
+
+def report(name: str, waits: list[Waited]) -> None:
+    beyond = [each.beyond_s for each in waits]
+    print(
+        f"{name}: beyond the rule {spread(beyond, 's')}, mean {np.mean(beyond):.0f} s;",
+        f"floor p95 {np.quantile([each.floor_s for each in waits], 0.95, method='higher'):.0f} s;",
+        f"over 150 s {sum(s > 150 for s in beyond)}; planned again {sum(each.plans > 1 for each in waits)};",
+        f"version 1 covers {np.mean([each.covered for each in waits]):.1%}",
+        flush=True,
+    )
+
+
+@click.command(help=__doc__)
+@click.argument("seeds", type=int, nargs=-1, required=True)
+@click.option("--misfit", default=0.5, help="Release 0.6.0 planned again from 0.05.")
+@click.option("--over", default=math.inf, help="List the studies that waited so long beyond their rule.")
+def main(seeds: tuple[int, ...], misfit: float, over: float) -> None:
+    everyone = []
+    with ProcessPoolExecutor(min(len(seeds), len(os.sched_getaffinity(0)))) as pool:
+        for seed, waits in zip(seeds, pool.map(partial(run, misfit), seeds), strict=True):
+            report(f"seed {seed}", waits)
+            for each in waits:
+                if each.beyond_s > over:
+                    rule, wait = each.rule or "every site", f"{each.forced_s:.0f} + {each.beyond_s:.0f} s"
+                    print(
+                        f"  at {each.at_s:.0f} s, {rule}, {wait} (floor {each.floor_s:.0f}): {each.timeline}"
+                    )
+            everyone += waits
+    report("all", everyone)
+
+
+if __name__ == "__main__":
+    main()
