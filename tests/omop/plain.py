@@ -115,7 +115,9 @@ def patient(database, person, document):
         first, last = lookback["days"]
         window = {*range(day0 + first, min(day0 + last, end) + 1)}
         found = [each for each in matching(lookback["concepts"]) if each[2] in window]
-        takes = {"any": bool(found), "count": len(found), "latest": latest(found, lookback.get("unit"))}
+        different = {each[1:5] if each[0] == "measurement" else each[1:3] for each in found}
+        different = {(*each[:3], each[3] or 0) if len(each) > 2 else each for each in different}
+        takes = {"any": bool(found), "count": len(different), "latest": latest(found, lookback.get("unit"))}
         takes["days"] = len(window & covered_days(matching(lookback["concepts"])))
         columns[name] = takes[lookback["take"]]
 

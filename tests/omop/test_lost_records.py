@@ -72,7 +72,7 @@ def with_periods_that_end_before_death(days):
 @pytest.mark.parametrize("document", [cdm.STUDY, DEATH])
 def test_sound_tables_lose_nothing(tmp_path, document):
     stated = cdm.compiled(hospital(), tmp_path, document).provenance
-    assert (stated.losses, stated.has_outage) == ((), False)
+    assert (stated.doubts, stated.has_outage) == ((), False)
 
 
 @pytest.mark.parametrize(
@@ -271,7 +271,7 @@ def test_an_outcomes_one_descendant_in_an_absent_table_is_accounted_for(tmp_path
     database.rows["concept"] += [(each, "Bleed", "Condition", "S") for each in range(100, 140)]
     database.rows["concept_ancestor"] += [(cdm.BLEED, each) for each in (cdm.SMOKER, *range(100, 140))]
     (database.write(tmp_path / "cdm") / "observation.parquet").unlink()
-    assert cdm.compiled(tmp_path / "cdm", tmp_path).provenance.losses
+    assert cdm.compiled(tmp_path / "cdm", tmp_path).provenance.doubts
 
 
 @pytest.mark.parametrize(

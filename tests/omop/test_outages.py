@@ -151,7 +151,7 @@ def test_an_outage_of_another_outcome_leaves_the_main_cohort_alone(tmp_path):
     document = cdm.study(secondary_outcomes=["dead"], concepts={"dead": {"death": True}})
     table = cdm.compiled(database, tmp_path, document)
     assert len(followed(table, database)[0]) == 2000
-    assert [loss.concept_set for loss in table.provenance.losses] == ["dead"]
+    assert [each.concept_set for each in table.provenance.doubts if each.could_matter] == ["dead"]
 
 
 def test_a_feed_that_was_added_later_costs_no_patient_and_counts_as_lacking(tmp_path):

@@ -301,7 +301,7 @@ def test_the_timestamp_zero_is_no_date_on_a_western_server(server, tmp_path, sch
         "coalesce(nullif(condition_start_date, 'epoch') + time '18:00', 'epoch') AT TIME ZONE 'UTC'",
     )
     zoned = cdm.compiled(replace(source, time_zone=zone), tmp_path)
-    assert zoned.provenance.losses == plain.provenance.losses != ()
+    assert zoned.provenance.doubts == plain.provenance.doubts != ()
 
 
 def test_new_people_need_no_deaths_but_the_old_keep_theirs(server, tmp_path):

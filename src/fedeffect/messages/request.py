@@ -42,6 +42,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """After Profile, for OMOP tables: what tells a site that it does not record an outcome."""
     homes: dict[str, tuple[Domain, ...]] = {}
     """Likewise: the domains in which sites find many records of each concept set's descendants."""
+    local_names: dict[str, int] = {}
+    """Likewise: the mark of what most sites call each set's local ids."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
     fitted_by: tuple[str, ...] = ()

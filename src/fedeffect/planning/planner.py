@@ -10,7 +10,7 @@ from fedeffect.messages.cohort.concept_counts import ConceptName
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Number, SourceColumn
 from fedeffect.messages.cohort.profile_summary import read_profile
-from fedeffect.messages.cohort.provenance import homes_of_sets, usual_outcomes
+from fedeffect.messages.cohort.provenance import homes_of_sets, usual_names, usual_outcomes
 from fedeffect.messages.request import Header, header_of
 from fedeffect.planning import pooled
 from fedeffect.planning.cohort.agreed_conventions import agree_conventions
@@ -112,6 +112,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     if question.is_omop:
         header = replace(header, usual_outcomes=usual_outcomes(question, summaries.values()))
         header = replace(header, homes=homes_of_sets(question, summaries.values()))
+        header = replace(header, local_names=usual_names(question, summaries.values()))
         question, read, unheard = with_common_measurements(question, read, summaries, unheard)
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}

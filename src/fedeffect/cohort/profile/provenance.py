@@ -7,10 +7,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.cohort.vetting.unrecorded_outcomes import are_common, unrecorded_outcomes
+from fedeffect.cohort.vetting.unrecorded_outcomes import are_common, unrecorded_outcomes, weighty_doubts
 from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
-from fedeffect.exact.message import Message
+from fedeffect.disclosure.noise import Noise
+from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages import layout
 from fedeffect.messages.cohort import provenance
 from fedeffect.messages.gaps import halvings
@@ -22,8 +23,12 @@ from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import outcomes_of
 from fedeffect.study.omop.events import DOMAINS, CohortTable, Provenance
+from fedeffect.study.omop.reasons import REASONS
 
 _PERCENT_STEP = 10
+_ACCOUNT_COST = 0.02
+"""Of mu squared, for a patient who is counted once in each of a group of concept sets."""
+_BETWEEN_STEPS = (provenance.STEPS[:-1] + provenance.STEPS[1:]) / 2
 
 
 def common_measurements(table: CohortTable, limits: Limits) -> list[str]:
@@ -67,6 +72,7 @@ def with_provenance(
             is_home = is_enough(home.patients, limits, *about, least=home.tolerated)
             arrays["omop_homes"][sets.index(home.concept_set)] |= is_home << DOMAINS.index(home.domain)
     _state_outcomes(arrays, header, stated, limits)
+    _state_account(arrays, header, stated, limits)
     _state_sight(arrays, SparseModel.of(request), stated, limits)
     return replace(draft, summary=Message({}, {**draft.summary.arrays, **arrays}))
 
@@ -96,6 +102,36 @@ def _state_outcomes(
             arrays["omop_outcome_domains"][at] = DOMAINS.index(domain)
         arrays["omop_outcome_shares"][at] = halvings(share)
         arrays["omop_unrecorded"][at] = name in unrecorded
+
+
+def _state_account(
+    arrays: dict[str, NDArray[Any]], header: Header, stated: Provenance, limits: Limits
+) -> None:
+    """A patient may be in every set of a group, so the noise grows with their number."""
+    question = header.question
+    rows = {name: at for at, name in enumerate([*sorted(question.concepts or ()), None])}
+    reasons = {reason: at for at, reason in enumerate(REASONS)}
+    exact = np.zeros(arrays["omop_account"].shape, np.int64)
+    for name, people in stated.set_people.items():
+        exact[rows[name], 0] = people
+    for doubt in stated.doubts:
+        cell = rows[doubt.concept_set], 1 + reasons[doubt.reason]
+        exact[cell] = max(exact[cell], doubt.patients or 0)
+    further = {*outcomes_of(question)[1:]}
+    for group in (further, rows.keys() - further - {*unused_sets(question)}):
+        share = _ACCOUNT_COST / max(len(group), 1)
+        for each in group:
+            counts, about = exact[rows[each]], ("account", stated.set_hashes.get(each or ""))
+            noise = Noise(limits, canonical_json([*about, len(group)]), counts.tobytes())
+            noisy = noise.on_counts(counts, share)
+            is_shown = are_enough(counts, limits, *about) & (
+                noisy >= limits.min_cell + 2 * noise.deviation(share)
+            )
+            arrays["omop_account"][rows[each]] = np.searchsorted(_BETWEEN_STEPS, noisy * is_shown)
+    for doubt in weighty_doubts(header, stated, limits):
+        arrays["omop_weighty"][rows[doubt.concept_set]] |= 1 << reasons[doubt.reason]
+    for name, names in stated.local_names.items():
+        arrays["omop_local_names"][rows[name]] = provenance.mark_of_names(names)
 
 
 def _state_sight(

@@ -1,20 +1,26 @@
-"""Finds the outcomes that a site's OMOP tables do not record, though others do, or record only in part.
+"""Decides what a site of OMOP tables sits out of: the outcomes that it does not record, though others do, and
+whatever rests on records that are in doubt.
 
-It judges by the whole database, so a cohort that happens to have no event is never left out.
+The first is judged by the whole database, so a cohort that happens to have no event stays in.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from functools import lru_cache
 from typing import Any, cast
 
+from fedeffect.cohort.vetting.inquiry import ADJUSTED
 from fedeffect.disclosure.decisions import always_enough, are_enough, is_enough
 from fedeffect.messages.cohort.conventions import SURELY_EXPECTED
+from fedeffect.messages.cohort.provenance import mark_of_names
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
+from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.columns import days_to
 from fedeffect.study.omop.design import design_of
-from fedeffect.study.omop.events import CohortTable, Events, Provenance
+from fedeffect.study.omop.events import TABLES, CohortTable, Doubt, Events, Provenance
+from fedeffect.study.omop.reasons import REASONS, in_words
+from fedeffect.study.omop.sections import as_set
 from fedeffect.study.roles import uses
 
 
@@ -37,7 +43,7 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
     least = max(SURELY_EXPECTED, 2 * always_enough(limits))
     common = are_common(stated, limits)
     lost = _lost(header, stated, limits)
-    causes = {name: lost[name] for name in stated.outcomes if name in lost}
+    causes = {name: lost[name, None] for name in stated.outcomes if (name, None) in lost}
     for name, usual in header.usual_outcomes.items():
         if common[name] or name in causes or name not in stated.set_hashes:
             continue
@@ -54,31 +60,68 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
     return causes
 
 
-def _lost(header: Header, stated: Provenance, limits: Limits) -> dict[str | None, str]:
-    """The causes of the losses that could move the answer, by concept set."""
-    causes: dict[str | None, str] = {}
-    for loss in stated.losses:
-        if loss.domain and loss.domain not in header.homes.get(loss.concept_set or "", ()):
-            continue
-        about = "loss", loss.cause, stated.set_hashes.get(loss.concept_set or "")
-        if loss.patients is None or is_enough(loss.patients, limits, *about, least=loss.tolerated):
-            causes.setdefault(loss.concept_set, loss.cause)
-    for name, concepts in design_of(header.question).concepts.items() if causes else ():
-        if concepts.during and concepts.during in causes:
-            causes.setdefault(
-                name, f"it counts only during {concepts.during!r}, and {causes[concepts.during]}"
+def weighty_doubts(header: Header, stated: Provenance, limits: Limits) -> Iterator[Doubt]:
+    """Those that could move this study's answer."""
+    question = header.question
+    for name, usual in header.local_names.items():
+        if (own := stated.local_names.get(name)) and mark_of_names(own) != usual:
+            yield Doubt(
+                reason="other names", concept_set=name, patients=None, tolerated=0, example=(own, None)
             )
+    if not (doubts := [each for each in stated.doubts if each.could_matter]):
+        return
+    read, unused = {None, *(column for _, column in uses(question))}, unused_sets(question)
+    for doubt in (each for each in doubts if each.column in read and each.concept_set not in unused):
+        if _is_enough(doubt.patients, doubt, stated, limits, "loss", least=doubt.tolerated or 0):
+            yield doubt
+
+
+def _is_enough(
+    patients: int | None, doubt: Doubt, stated: Provenance, limits: Limits, use: str, least: int = 0
+) -> bool:
+    about = use, doubt.reason, stated.set_hashes.get(doubt.concept_set or ""), doubt.column
+    return patients is None or is_enough(patients, limits, *about, least=least)
+
+
+def stops(header: Header, doubt: Doubt) -> bool:
+    """Whether such a doubt leaves the site out, of the study or of an outcome. If not, results warn."""
+    if doubt.reason == "absent tables":
+        return doubt.domain in header.homes.get(doubt.concept_set or "", ())
+    when = REASONS[doubt.reason].stops
+    if when == "if it selects" and doubt.column:
+        return any(column == doubt.column and role not in ADJUSTED for role, column in uses(header.question))
+    return when != "never"
+
+
+def _lost(header: Header, stated: Provenance, limits: Limits) -> dict[tuple[str | None, str | None], str]:
+    """The causes for which the site sits out, by concept set and by column."""
+    causes: dict[tuple[str | None, str | None], str] = {}
+    sets = header.question.concepts or {}
+    for doubt in (each for each in weighty_doubts(header, stated, limits) if stops(header, each)):
+        name, patients = doubt.example or ("", 0)
+        example = name if _is_enough(patients, doubt, stated, limits, "example") else ""
+        table = TABLES[doubt.domain] if doubt.domain else ""
+        cause = in_words(doubt.reason, example, table)
+        setting = as_set(sets[doubt.concept_set]).during if doubt.concept_set else None
+        if setting and doubt.reason in ("other visits", "blank ends"):
+            cause = f"it counts only during {setting!r}, and {cause}"
+        causes.setdefault((doubt.concept_set, doubt.column), cause)
+    for name, concepts in design_of(header.question).concepts.items() if causes else ():
+        if concepts.during and (outer := causes.get((concepts.during, None))):
+            causes.setdefault((name, None), f"it counts only during {concepts.during!r}, and {outer}")
     return causes
 
 
-def _check_cohort(question: Question, lost: dict[str | None, str]) -> None:
-    if None in lost:
-        raise NotEstimable(f"The site cannot follow its patients rightly: {lost[None]}.")
+def _check_cohort(question: Question, lost: dict[tuple[str | None, str | None], str]) -> None:
     design = design_of(question)
     read = {column for _, column in uses(question)} - {*design.outcomes, *map(days_to, design.outcomes)}
-    for name in filter(None, lost):
+    for (name, column), cause in lost.items():
+        if column:
+            raise NotEstimable(f"The site cannot tell its patients' {column!r} rightly: {cause}.")
+        if name is None:
+            raise NotEstimable(f"The site cannot follow its patients rightly: {cause}.")
         if name in (*design.arms, *design.censoring) or read.intersection(design.columns_of(name)):
-            raise NotEstimable(f"The concept set {name!r} cannot be used here: {lost[name]}.")
+            raise NotEstimable(f"The concept set {name!r} cannot be used here: {cause}.")
 
 
 def as_recorded(header: Header, table: CohortTable, limits: Limits) -> CohortTable:

@@ -1,7 +1,8 @@
 """What an estimate says of the OMOP tables behind it: their versions, and what was adjusted for."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
+from itertools import chain
 
 import msgspec
 
@@ -12,10 +13,12 @@ from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.reasons import REASONS
 from fedeffect.study.spelling import some_of
 
 _MANY_UNMAPPED_PERCENT = 20  # a judgement
 _MOST_NAMED = 8
+_LACKS_TABLE = "some of its concepts belong in a table that is absent, empty or not allowed there"
 
 
 class OmopSource(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,6 +31,17 @@ class OmopSource(msgspec.Struct, frozen=True, kw_only=True):
     differing_sets: tuple[str, ...]
     """The concept sets that resolve to other concepts than at most sites."""
     unusable_sets: tuple[str, ...]
+
+
+class SetAccount(msgspec.Struct, frozen=True, kw_only=True):
+    """One concept set's records, over all sites. Counts are rough, and a site omits a small one."""
+
+    name: str | None
+    """None for the doubts about deaths, observation periods and people."""
+    people: int | None
+    """In the sites' whole databases, with a record that counts."""
+    doubts: dict[str, int]
+    """By reason, the patients whose records were dropped or cut short, or nearly matched."""
 
 
 class Labels(msgspec.Struct, frozen=True):
@@ -52,19 +66,45 @@ def describe(question: Question, summaries: Mapping[str, Message]) -> tuple[dict
     sites = {site: read_provenance(question, summaries[site]) for site in sorted(summaries)}
     usual = {}
     for name in sorted(question.concepts or ()):
-        votes = Counter(site.set_hashes[name] for site in sites.values() if site.set_hashes[name])
-        usual[name] = max(votes, key=votes.__getitem__, default=0)
+        votes = Counter(_meaning(site, name) for site in sites.values() if site.set_hashes[name])
+        usual[name] = max(votes, key=votes.__getitem__, default=None)
     sources = {
         name: OmopSource(
             release=site.release or None,
             vocabulary=site.vocabulary or None,
             unmapped_percent=site.unmapped_percent,
-            differing_sets=tuple(each for each in usual if site.set_hashes[each] not in (0, usual[each])),
+            differing_sets=tuple(
+                each for each in usual if site.set_hashes[each] and _meaning(site, each) != usual[each]
+            ),
             unusable_sets=tuple(each for each in usual if not site.set_hashes[each]),
         )
         for name, site in sites.items()
     }
-    return sources, [*_of_sets(question, sites, sources), *_of_unrecorded(sites), *_of_unmapped(sources)]
+    warnings = (
+        _of_sets(question, sites, sources),
+        _of_unrecorded(sites),
+        _of_doubts(sites),
+        _of_unmapped(sources),
+    )
+    return sources, [*chain(*warnings)]
+
+
+def account(question: Question, summaries: Mapping[str, Message]) -> tuple[SetAccount, ...]:
+    """For each concept set that the study uses."""
+    people, doubts = Counter[str | None](), defaultdict[str | None, Counter[str]](Counter)
+    for site in (read_provenance(question, summary) for summary in summaries.values()):
+        people.update(site.people)
+        for (name, reason), patients in site.doubts.items():
+            doubts[name][reason] += patients
+    used = sorted({*(question.concepts or ())} - {*unused_sets(question)})
+    return tuple(
+        SetAccount(name=name, people=people[name] or None, doubts=dict(sorted(doubts[name].items())))
+        for name in [*used, *[None] * (None in doubts)]
+    )
+
+
+def _meaning(site: SiteProvenance, name: str) -> tuple[int, int | None]:
+    return site.set_hashes[name], site.local_names.get(name)
 
 
 def adjustment_warning(question: Question) -> str:
@@ -93,7 +133,7 @@ def _of_sets(
     if any(differing.values()):
         yield (
             "Some concept sets stand for other concepts at some sites than at the rest, as in another "
-            f"version of the vocabulary: {_by_set(differing)}."
+            f"version of the vocabulary, or under a local id: {_by_set(differing)}."
         )
     if any(unusable.values()):
         yield (
@@ -126,14 +166,28 @@ def _of_unrecorded(sites: Mapping[str, SiteProvenance]) -> Iterator[str]:
     if interrupted := [site for site, its in sites.items() if its.has_outage]:
         yield (
             "A table that the study reads has next to no records for months at "
-            f"{some_of(interrupted, _MOST_NAMED)}, though observation periods go on. Those months count "
-            "neither as prior observation nor, if the table holds the outcome, as time at risk."
+            f"{some_of(interrupted, _MOST_NAMED)}, or none with a standard concept, though observation "
+            "periods go on. Those months count neither as prior observation nor, if the table holds the "
+            "outcome, as time at risk."
         )
     if deathless := [site for site, its in sites.items() if not its.has_deaths]:
         yield (
             f"The death table is absent or empty at {some_of(deathless, _MOST_NAMED)}. Nobody counts as "
             "having died there, so death does not compete with the outcome, and risks may be misstated."
         )
+
+
+def _of_doubts(sites: Mapping[str, SiteProvenance]) -> Iterator[str]:
+    for reason, (finding, _, remedy, _) in REASONS.items():
+        where = defaultdict(list)
+        for site, its in sites.items():
+            for name in (name for name, why in its.weighty_doubts if why == reason):
+                where[name or "the cohort"].append(site)
+        if where:
+            cause = _LACKS_TABLE if "{table}" in finding else finding.format(example="")
+            yield f"Records of {_by_set(dict(sorted(where.items())))} may be lost or misread: {cause}." + (
+                f" {remedy}." if remedy else ""
+            )
 
 
 def _of_unmapped(sources: Mapping[str, OmopSource]) -> Iterator[str]:

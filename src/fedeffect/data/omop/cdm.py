@@ -32,9 +32,9 @@ _VALUE = {
 
 
 def _events(name: str, concept: str, start: str, **others: Field) -> CdmTable:
-    return CdmTable(
-        name, {"person": _PERSON, "concept": Field(concept, "id"), "day": Field(start, "day"), **others}
-    )
+    source = Field(concept.replace("_concept_id", "_source_concept_id"), "id", True)
+    fields = {"person": _PERSON, "concept": Field(concept, "id"), "day": Field(start, "day")}
+    return CdmTable(name, {**fields, **others, "source": source})
 
 
 EVENTS: Mapping[Domain, CdmTable] = {
@@ -86,6 +86,16 @@ ANCESTOR = CdmTable(
     {"ancestor": Field("ancestor_concept_id", "id"), "descendant": Field("descendant_concept_id", "id")},
     is_vocabulary=True,
 )
+RELATIONSHIP = CdmTable(
+    "concept_relationship",
+    {
+        "concept": Field("concept_id_1", "id"),
+        "other": Field("concept_id_2", "id"),
+        "kind": Field("relationship_id", "text"),
+        "withdrawn": Field("invalid_reason", "text", True),
+    },
+    is_vocabulary=True,
+)
 VOCABULARY = CdmTable(
     "vocabulary",
     {"id": Field("vocabulary_id", "text"), "version": Field("vocabulary_version", "text", True)},
@@ -99,7 +109,7 @@ CDM_SOURCE = CdmTable(
         "vocabulary": Field("vocabulary_version", "text", True),
     },
 )
-TABLES = (PERSON, PERIOD, DEATH, *EVENTS.values(), CONCEPT, ANCESTOR, VOCABULARY, CDM_SOURCE)
+TABLES = (PERSON, PERIOD, DEATH, *EVENTS.values(), CONCEPT, ANCESTOR, RELATIONSHIP, VOCABULARY, CDM_SOURCE)
 
 SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.standard import records_of, state_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.exact.message import sha256
 from fedeffect.study.omop.events import DOMAINS, Domain
@@ -29,13 +30,17 @@ class Tally(NamedTuple):
     strangers: int = 0  # ids that are not in `person`
     nameless: int = 0  # records with no id
 
+    def unjoined(self, like: "Tally") -> float:
+        """A hospital may withhold some people whole. Their ids are then about as common among any records."""
+        withheld = self.patients * (2 * like.strangers + 3) / max(like.patients, 1)
+        return self.nameless + max(self.strangers - withheld, 0)
+
 
 def take_census(
     engine: Engine, tables: Tables, sets: Mapping[int, NDArray[Any]], domains: Sequence[Domain]
 ) -> dict[int, Tally]:
     """`sets` has the concepts at some places of the table `members`. Each is counted once for all studies."""
-    read = (cdm.PERSON, cdm.DEATH, *(cdm.EVENTS[domain] for domain in domains))
-    state = sha256(repr([(table.name, *tables.parts(table)) for table in read]).encode())
+    state = state_of(tables, domains)
     keys = {place: (state, sha256(ids.tobytes())) for place, ids in sets.items()} | {DEATHS: (state, "")}
     found = {place: tables.counts[key] for place, key in keys.items() if key in tables.counts}
     if places := sorted(keys.keys() - found.keys()):
@@ -53,7 +58,7 @@ def _counted(
             resultless INTEGER
         )"""
     )
-    counts = f"person, count(*), count(day), count(*) FILTER ({cdm.IS_UNDATED})"
+    counts = "person, count(*), count(day), count(*) FILTER (is_undated(day))"
     if DEATHS in places:
         deaths = tables.read(cdm.DEATH)
         engine.run(f"INSERT INTO tallied SELECT {DEATHS}, NULL, {counts}, 0 FROM {deaths} GROUP BY person")
@@ -63,7 +68,7 @@ def _counted(
         is_resultless = "coalesce(result, 0) = 0" if "result" in table.fields else "false"
         engine.run(
             f"""INSERT INTO tallied SELECT place, $domain, {counts}, count(*) FILTER ({is_resultless})
-            FROM {tables.scan(table, Among("concept", f"SELECT concept {members}"))}
+            FROM {records_of(tables, domain, Among("concept", f"SELECT concept {members}"), is_kept=False)}
                 JOIN ({members}) USING (concept) GROUP BY place, person""",
             domain=DOMAINS.index(domain),
         )

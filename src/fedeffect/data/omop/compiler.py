@@ -9,16 +9,17 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import cdm, opening, records, sources, vocabulary
+from fedeffect.data.omop import accounts, cdm, opening, records, sources, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.losses import count_losses, find_homes, weigh_losses
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
-from fedeffect.data.omop.matches import find_matches
-from fedeffect.data.omop.patients import find_patients
+from fedeffect.data.omop.matches import find_matches, find_other_matches
+from fedeffect.data.omop.patients import EXPOSED, find_patients
+from fedeffect.data.omop.people import count_people
 from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.strays import check_strays
 from fedeffect.data.omop.tables import Tables
+from fedeffect.data.omop.timeline import look_over
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.message import sha256
 from fedeffect.exact.sparse import concept_hashes
@@ -50,16 +51,24 @@ def compile_cohort(
         resolved = vocabulary.resolve(engine, tables, design, access)
         find_matches(engine, tables, design, resolved)
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
-        lost = [*count_losses(engine, tables, design, resolved, gaps, source.accept)]
-        for used in ("starts", "persons", "deaths", "periods", "observed"):
+        find_other_matches(engine, tables, design, resolved, EXPOSED)
+        counts = [
+            *look_over(engine, tables, design, resolved),
+            *accounts.count_in_database(design, resolved),
+            *accounts.count_doubts(engine, design, resolved),
+            *count_people(engine, design, resolved, gaps),
+        ]
+        doubts = tuple(accounts.weigh(engine, tables, design, resolved, counts, source.accept))
+        for used in ("starts", "persons", "deaths", "periods", "observed", "doubts", "firsts"):
             engine.run(f"DROP TABLE {used}")
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())
-        records.gather(engine, tables, design, resolved, access)
+        records.gather(engine, tables, design, access)
         sparse = _write_sparse(engine, design, folder / "sparse")
         write_history(engine, tables, len(keys), folder)
         vocabulary_version, release = vocabulary.versions(engine, tables)
-        struck = records.set_patients(engine, design)
+        struck = accounts.set_patients(engine, design)
+        recorded = records.set_people(engine, tables, design, resolved)
         provenance = Provenance(
             vocabulary=vocabulary_version,
             release=release,
@@ -68,15 +77,17 @@ def compile_cohort(
             measurement_names=_measurement_names(engine, tables, sparse),
             unmapped=records.unmapped(engine),
             people=records.people(engine, tables),
-            outcomes=records.outcome_patients(engine, tables, design, resolved),
+            outcomes={name: recorded[name] for name in design.outcomes},
             domains=tuple(
                 each for each in access.domains if tables.has_rows(cdm.EVENTS[each]) and each not in unseen
             ),
             has_deaths=tables.has_rows(cdm.DEATH),
             has_outage=has_outage,
             barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),
-            losses=tuple(weigh_losses(lost, design, resolved, struck, source.accept)),
-            homes=tuple(find_homes(design, resolved, struck)),
+            homes=tuple(accounts.find_homes(design, resolved, struck)),
+            set_people={name: people for name, (people, _) in recorded.items()},
+            doubts=doubts,
+            local_names=resolved.local_names,
         )
     checked.write(folder / "members", resolved.members.values())
     edges = accumulate(map(len, resolved.members.values()), initial=0)

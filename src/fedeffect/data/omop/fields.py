@@ -84,6 +84,9 @@ def typed(
             if field.kind == "day" and field.is_optional:
                 columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), rows)
                 continue
+            if name == "source":  # which only ever adds to what a record's own concept says
+                columns[name] = pa.nulls(rows, _TYPES["id"])
+                continue
             fault = fault_of(table, name, error)
             raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
     return pa.table(columns)

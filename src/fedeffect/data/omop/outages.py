@@ -1,4 +1,4 @@
-"""Finds the months in which a table has next to no records, though observation periods go on.
+"""Finds the months in which a table has next to no mapped records, though observation periods go on.
 
 Such time would count as free of events, and of history. Patients are compared at the same stage, in days from
 their day 0, so a stage at which records are rare is no outage. journal/seeing-and-counting.md has the limits.
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.standard import records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.exact.maths import log, total
 
@@ -79,7 +80,10 @@ def find_outages(
     """The records that meet the condition `studied` may truly come and go, so they show no trickle."""
     if not len(witnesses.person) or not tables.has_rows(table):
         return []
-    dates, spells, by_date, by_stage = _count(engine, tables.read(table, among), witnesses, studied)
+    records = tables.read(table, among)
+    for domain in (domain for domain, each in cdm.EVENTS.items() if each is table):
+        records = f"(FROM {records_of(tables, domain, among)} WHERE concept <> 0)"
+    dates, spells, by_date, by_stage = _count(engine, records, witnesses, studied)
     edges = np.concatenate([[-_EVER], dates.at, [_EVER]])
     gaps = (Outage(*edges[at : at + 2].tolist()) for at in np.flatnonzero(np.diff(edges) > LEAST_DAYS))
     found = [gap for gap in gaps if _evidence(witnesses, spells, gap, 0.0) >= _LEAST_EVIDENCE]

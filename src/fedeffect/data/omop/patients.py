@@ -30,7 +30,7 @@ from fedeffect.study.omop.sections import Entry, OnTreatment
 
 _EPOCH = datetime.date(1970, 1, 1)
 _LEAST_LOOKBACK = 365  # days before day 0 in which outages are sought
-_IS_AGE = "age BETWEEN 0 AND CASE WHEN born IN (1899, 1900) THEN 100 ELSE 115 END"
+IS_AGE = "age BETWEEN 0 AND CASE WHEN born IN (1899, 1900) THEN 100 ELSE 115 END"
 """Any other comes of a year that stands for unknown, as 0, 1900 and 9999 do."""
 EXPOSED = Among("person", "FROM exposed")
 """Any design of these arms has its cohort among them, so all can share their extracts."""
@@ -119,8 +119,9 @@ def _find_exposed(engine: Engine, tables: Tables, design: Design) -> None:
     engine.run(f"CREATE TEMP TABLE exposed AS SELECT DISTINCT person FROM matches WHERE {openers}")
     engine.run(
         f"""CREATE TEMP TABLE persons AS SELECT person, min(born) AS born, count(DISTINCT born) AS births,
-            min(sex) FILTER (list_contains($sexes, sex)) AS sex
-        FROM {tables.read(cdm.PERSON, EXPOSED)} GROUP BY person""",
+            min(coalesce(standard, sex)) FILTER (list_contains($sexes, coalesce(standard, sex))) AS sex
+        FROM {tables.read(cdm.PERSON, EXPOSED)} LEFT JOIN meanings ON stored = sex AND source = 0
+        GROUP BY person""",
         sexes=list(cdm.SEX_CONCEPTS),
     )
     engine.run(
@@ -218,7 +219,7 @@ def _followed(engine: Engine, design: Design) -> _Found:
             treated::FLOAT AS {columns.TREATED},
             treated_on::FLOAT AS {columns.DAYS_TO_TREATMENT},
             year AS {columns.INDEX_YEAR},
-            CASE WHEN {_IS_AGE} THEN age::FLOAT END AS {columns.AGE},
+            CASE WHEN {IS_AGE} THEN age::FLOAT END AS {columns.AGE},
             coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
             CASE WHEN {columns.OBSERVED}
                 THEN least(day0 + $horizon, last_day, death, stopped, censored) - day0 ELSE 0

@@ -12,7 +12,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.outages import LEAST_DAYS
 from fedeffect.data.omop.tables import Among, Tables
 
-_IS_OPEN = f"(last_day IS NULL OR last_day >= {cdm.NEVER})"
+_IS_OPEN = "coalesce(is_never(last_day), true)"
 _STRAY = 0.01  # of the records may be dated after the data end; a judgement
 _THIN = 0.1  # of the usual rate; a judgement
 
@@ -34,7 +34,7 @@ def _end_of_data(engine: Engine, tables: Tables, among: Among, dated: Iterable[c
     for table in (each for each in dated if each != cdm.DEATH):  # a registry of deaths may run further
         engine.run(f"INSERT INTO dates SELECT day, count(*) FROM {tables.read(table, among)} GROUP BY day")
     days, records = engine.arrays(
-        f"SELECT day, sum(records)::BIGINT FROM dates WHERE day < {cdm.NEVER} GROUP BY day ORDER BY day"
+        "SELECT day, sum(records)::BIGINT FROM dates WHERE NOT is_never(day) GROUP BY day ORDER BY day"
     ).values()
     engine.run("DROP TABLE dates")
     if not len(days):

@@ -19,6 +19,7 @@ from fedeffect.data.omop.manifest import ENTRY, PRIOR, Access
 from fedeffect.data.omop.matches import in_sets, value_and_unit
 from fedeffect.data.omop.patients import EXPOSED
 from fedeffect.data.omop.periods import merged
+from fedeffect.data.omop.standard import records_of
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
@@ -41,7 +42,7 @@ class Entries(NamedTuple):
     entries: NDArray[np.void]
 
 
-def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, access: Access) -> None:
+def gather(engine: Engine, tables: Tables, design: Design, access: Access) -> None:
     """A window keeps to the observation period of day 0. A concept set's records count wherever they are."""
     [(patients,)] = engine.rows("SELECT count(*) FROM cohort")
     engine.attach_bulk(patients * _PATIENT_BYTES)
@@ -54,30 +55,25 @@ def gather(engine: Engine, tables: Tables, design: Design, resolved: Resolved, a
     )
     spans = [window.days for window in design.windows]
     is_near = f"after BETWEEN {min(map(min, spans)):d} AND {max(map(max, spans)):d}"
-    for domain in sorted({*access.domains, *resolved.domains_of(design.concepts)}):
+    for domain in sorted(access.domains):
         table = cdm.EVENTS[domain]
         bits = [
             f"(after BETWEEN {first:d} AND {last:d})::INT * {1 << at}"
             for at, ((first, last), domains) in enumerate(design.windows)
-            if domain in domains and domain in access.domains
+            if domain in domains
         ]
         windows = f"({' + '.join(bits) or 0}) * (after >= observed_from)::INT"
         engine.run(
             f"""INSERT INTO bulk.records
-            SELECT row, coalesce(concept, 0), day - day0 AS after, {windows} AS windows, $domain,
+            SELECT row, concept, day - day0 AS after, {windows} AS windows, $domain,
                 {value_and_unit(table)}
-            FROM {tables.read(table, EXPOSED)} JOIN cohort USING (person)
-            WHERE day <= day0 + at_risk
-                AND ({is_near} OR concept IN (SELECT concept FROM members))
-                AND ({not access.barred} OR coalesce(concept, 0) NOT IN (FROM barred))""",
+            FROM {records_of(tables, domain, EXPOSED)} JOIN cohort USING (person)
+            WHERE {is_near} AND ({not access.barred} OR concept NOT IN (FROM barred))""",
             domain=DOMAINS.index(domain),
         )
-    qualified = in_sets(design, design.qualified)
     engine.run(
-        f"""CREATE TEMP TABLE named AS SELECT place, row, day, domain, value, unit
-            FROM records JOIN members USING (concept) WHERE NOT {qualified}
-            UNION ALL SELECT place, row, day - day0, domain, value, unit
-            FROM matches JOIN cohort USING (person) WHERE {qualified} AND day <= day0 + at_risk;
+        """CREATE TEMP TABLE named AS SELECT place, row, concept, day - day0 AS day, domain, value, unit
+            FROM matches JOIN cohort USING (person) WHERE day <= day0 + at_risk;
         CREATE TEMP VIEW covariates AS FROM records
         WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
     )
@@ -113,20 +109,13 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     )
 
 
-def set_patients(engine: Engine, design: Design) -> dict[str, int]:
-    found = dict(engine.rows("SELECT place, count(DISTINCT row) FROM named GROUP BY place"))
-    return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
-
-
-def outcome_patients(
-    engine: Engine, tables: Tables, design: Design, resolved: Resolved
-) -> dict[str, _Struck]:
-    """Over the whole database, for `Provenance.outcomes`."""
-    tallies = {name: resolved.tallies.get(name, Tally()) for name in design.outcomes}
+def set_people(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> dict[str, _Struck]:
+    """The people in the whole database with a record of each set, and the domain that holds most of them."""
+    tallies = {name: resolved.tallies.get(name, Tally()) for name in design.concepts}
     found: dict[str, _Struck] = {
         name: (tally.dated, tally.domains[-1] if tally.dated else None) for name, tally in tallies.items()
     }
-    return found | _qualified_patients(engine, tables, design, {*design.outcomes} & {*design.qualified})
+    return found | _qualified_patients(engine, tables, design, {*design.qualified})
 
 
 def _qualified_patients(
@@ -167,6 +156,7 @@ def unmapped(engine: Engine) -> dict[Domain, tuple[int, int]]:
 
 
 def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
+    """A record that is stored twice counts once."""
     lookbacks = design.lookbacks.values()
     places = list(design.concepts)
     engine.put(
@@ -177,18 +167,23 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
             "first_day": [each.days[0] for each in lookbacks],
             "last_day": [each.days[1] for each in lookbacks],
             "take": [_TAKES.index(each.take) for each in lookbacks],
-            "wanted_unit": [each.unit or 0 for each in lookbacks],
         },
     )
+    engine.run("CREATE TEMP TABLE factors (id BIGINT, unit BIGINT, factor DOUBLE)")
+    for at, lookback in enumerate(lookbacks):
+        for unit, factor in lookback.units.items():
+            engine.run("INSERT INTO factors VALUES ($id, $unit, $factor)", id=at, unit=unit, factor=factor)
     names = list(design.lookbacks)
     yield from _entries(
         engine,
-        f"""SELECT id, 0 AS unit, row, CASE take WHEN 0 THEN 1 WHEN 1 THEN count(*) ELSE {_LATEST} END
-            AS value
-        FROM named JOIN lookbacks USING (place)
-        WHERE day BETWEEN first_day AND last_day
-            AND (take < 2 OR (take = 2 AND named.unit = wanted_unit AND value IS NOT NULL))
-        GROUP BY id, take, row""",
+        f"""SELECT id, 0 AS unit, row, CASE take WHEN 0 THEN 1 WHEN 1 THEN count(*)
+            ELSE {_LATEST} END AS value
+        FROM (
+            SELECT DISTINCT id, take, row, concept, day, unit,
+                try_cast(value * coalesce(factor, 1) AS FLOAT) AS value
+            FROM named JOIN lookbacks USING (place) LEFT JOIN factors USING (id, unit)
+            WHERE day BETWEEN first_day AND last_day AND (take < 2 OR (take = 2 AND factor IS NOT NULL))
+        ) WHERE take < 2 OR value IS NOT NULL GROUP BY id, take, row""",
         lambda at, _: names[at],
     )
 

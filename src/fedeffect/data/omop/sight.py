@@ -45,7 +45,7 @@ def needed_domains(sight: Sight, concepts: ConceptSet, domains: list[str | None]
 
 
 def fault_of_ids(sight: Sight, concepts: ConceptSet, members: Collection[int]) -> str | None:
-    for concept in (*concepts.included, *concepts.exclude, *concepts.exclude_only, *concepts.results):
+    for concept in concepts.listed:
         if concept in sight.unknown:
             return f"the site's vocabulary has no concept {concept}. Check that id."
     if retired := sight.retired.intersection((*concepts.included, *concepts.exclude)):
@@ -70,12 +70,12 @@ def fault_of_tables(sight: Sight, design: Design, name: str, needed: set[Domain]
         table = cdm.EVENTS[domain]
         if not tables.has(table):
             return f"the site has no table {table.name}, where some of its concepts belong."
-        if domain not in sight.filled and name not in design.outcomes:  # for which it is a `Loss`
+        if domain not in sight.filled and name not in design.outcomes:  # for which it is a `Doubt`
             return f"the site's table for {name!r} is empty. Some of its concepts belong in {table.name}."
         if concepts.results and "result" in table.fields and not tables.has(table, "result"):
             return f"the site's table {table.name} has no column {table.fields['result'].column}."
         for field in (field for field in table.fields if tables.has_in_part(table, field)):
             is_read = {"result": concepts.results, "value": is_valued, "unit": is_valued}
-            if is_read.get(field, name in design.lasting):
+            if is_read.get(field, field != "source" and name in design.lasting):
                 return f"a part of the site's table {table.name} has no column {table.fields[field].column}."
     return None

@@ -14,6 +14,7 @@ from fedeffect.data.omop.history import WINDOW_BITS
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import Witnesses, find_outages
 from fedeffect.data.omop.periods import observe
+from fedeffect.data.omop.standard import prepare, records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.events import CORE_DOMAINS
@@ -89,6 +90,7 @@ def draw_sample(engine: Engine, tables: Tables) -> Sample:
 def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
     """It scans each table once."""
     sample = draw_sample(engine, tables)
+    prepare(engine, tables, access.domains)
     dated = [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
     engine.attach_bulk(sample.sampled * _PERSON_BYTES)
     engine.run(
@@ -96,10 +98,15 @@ def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
         CREATE TEMP VIEW held AS FROM bulk.held"""
     )
     for source, table in enumerate(dated):
-        concept = "concept" if "concept" in table.fields else 0
+        concept = "concept" if source else 0
+        rows = (
+            records_of(tables, access.domains[source - 1], _SAMPLED)
+            if source
+            else tables.read(table, _SAMPLED)
+        )
         engine.run(
             f"""INSERT INTO bulk.held SELECT {source}, row, {concept}, day
-            FROM {tables.read(table, _SAMPLED)} JOIN sampled USING (person)"""
+            FROM {rows} JOIN sampled USING (person)"""
         )
     return Survey(
         _coverages(engine, tables, dated, sample),
@@ -172,6 +179,7 @@ def _coverages(
 
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     """What may spoil a study, and what the compiler settles by a rule. The sample must have been drawn."""
+    prepare(engine, tables, access.domains)
     missing = {
         cdm.DEATH.name: "Nobody counts as having died.",
         cdm.CONCEPT.name: "A study's concept ids cannot be checked.",
@@ -230,7 +238,7 @@ def _of_outages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -
 def _of_unusable(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[Fault]:
     """In the whole table, since a record of nobody is in no sample."""
     [(undated, misdated, unjoined)] = engine.rows(
-        f"""SELECT count(*) - count(day), count(day) FILTER ({cdm.IS_UNDATED}),
+        f"""SELECT count(*) - count(day), count(day) FILTER (is_undated(day)),
             count(*) - count(people.person)
         FROM {tables.read(table)} LEFT JOIN people USING (person)"""
     )

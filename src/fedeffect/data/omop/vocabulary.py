@@ -1,7 +1,7 @@
 """Resolves a design's concept sets in a site's own vocabulary.
 
-It leaves the tables `members (place, concept)`, by each set's place in the design, `barred (concept)`, and
-`arms (concept)`, which has those that are left out of the history.
+It leaves the tables `members (place, concept)` and `excluded (place, concept)`, by each set's place in the
+design, `barred (concept)`, and `arms (concept)`, which has those that are left out of the history.
 """
 
 from collections.abc import Iterable
@@ -17,11 +17,12 @@ from fedeffect.data.omop.census import DEATHS, Tally, take_census
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access, Problem, Unusable
 from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables, needed_domains, unlisted_domains
+from fedeffect.data.omop.standard import Unplaced, prepare
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import Unreadable
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Domain
-from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.omop.sections import FIRST_LOCAL_ID, ConceptSet, folded
 
 _UNENFORCEABLE = (
     "The site cannot apply its policy, which bars a concept whose descendants its vocabulary does not give. "
@@ -43,6 +44,9 @@ class Resolved:
     unlisted: dict[str, set[Domain]]
     """Those that each set reaches only through descendants."""
     filled: list[Domain]
+    unplaced: dict[Domain, Unplaced]
+    local_names: dict[str, str]
+    """What the site calls the local ids that each set lists, unless the set says what they must be called."""
 
     def domains_of(self, names: Iterable[str]) -> list[Domain]:
         return sorted({domain for name in names for domain in self.domains.get(name, ())})
@@ -67,11 +71,14 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     by_place = {place: rest for place, *rest in expanded}
     places = {name: place for place, name in enumerate(design.concepts)}
     members, placed, unlisted = {}, {}, {}
+    local = _local_names(engine, tables, design)
     problems: dict[str, Problem] = {}
     for name, concepts in sorted(design.concepts.items(), key=lambda each: bool(each[1].during)):
         ids, domains, is_barred = by_place.get(places[name], ([], [], False))
         needed = needed_domains(sight, concepts, domains)
         fault = fault_of_ids(sight, concepts, ids) or fault_of_tables(sight, design, name, needed)
+        if concepts.names and not {*map(folded, local[name])} <= {*map(folded, concepts.names)}:
+            fault = fault or "it lists a local concept id, whose name here is not among the set's `names`."
         denied = f"The site's policy does not allow the concept set {name!r}."
         if is_barred or barred.intersection(concepts.results):
             problems[name] = Problem(denied, is_denied=True)
@@ -91,6 +98,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     engine.run(
         "DELETE FROM members WHERE list_contains($places::BIGINT[], place)", places=design.places(problems)
     )
+    unplaced = prepare(engine, tables, access.domains)
     census = take_census(engine, tables, {places[name]: ids for name, ids in members.items()}, sight.filled)
     tallies = {name: census[places[name]] for name in members}
     held = {name: placed[name].union(tallies[name].domains) for name in members}
@@ -99,7 +107,23 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         for name in design.outcomes
         if (lacking := placed.get(name, set()).difference(sight.filled))
     }
-    return Resolved(members, held, tallies, census[DEATHS], problems, unfilled, unlisted, sight.filled)
+    named = {
+        name: "; ".join(local[name]) for name in members if local[name] and not design.concepts[name].names
+    }
+    return Resolved(
+        members, held, tallies, census[DEATHS], problems, unfilled, unlisted, sight.filled, unplaced, named
+    )
+
+
+def _local_names(engine: Engine, tables: Tables, design: Design) -> dict[str, list[str]]:
+    """Of the ids that each set lists, and that each hospital may give to what it likes."""
+    listed = {
+        name: sorted({concept for concept in each.listed if concept >= FIRST_LOCAL_ID})
+        for name, each in design.concepts.items()
+    }
+    ids = [concept for each in listed.values() for concept in each]
+    names = names_of(engine, tables, ids) if ids else {}
+    return {name: [names[concept] for concept in each if names.get(concept)] for name, each in listed.items()}
 
 
 def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sight:
@@ -143,11 +167,14 @@ def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Acce
     engine.run(
         f"""CREATE TEMP TABLE lineage AS FROM {tables.read(cdm.ANCESTOR, among)}
             WHERE ancestor IN ({among.query});
-        CREATE TEMP TABLE members AS SELECT place, concept FROM (
+        CREATE TEMP TABLE expanded AS
             SELECT place, id AS concept, is_excluded FROM listed
             UNION ALL
-            SELECT place, descendant, is_excluded FROM listed JOIN lineage ON ancestor = id WHERE descends = 1
-        ) WHERE concept <> 0 GROUP BY place, concept HAVING max(is_excluded) = 0;
+            SELECT place, descendant, is_excluded FROM listed JOIN lineage ON ancestor = id
+            WHERE descends = 1;
+        CREATE TEMP VIEW excluded AS SELECT place, concept FROM expanded WHERE is_excluded = 1;
+        CREATE TEMP TABLE members AS SELECT place, concept FROM expanded WHERE concept <> 0 EXCEPT
+        FROM excluded;
         CREATE TEMP TABLE barred AS SELECT concept FROM members WHERE place = -1;
         DELETE FROM members WHERE place = -1"""
     )

@@ -9,6 +9,8 @@ from zoneinfo import ZoneInfo
 
 from msgspec import Struct, field
 
+from fedeffect.study.omop.reasons import ACCEPTABLE
+from fedeffect.study.spelling import unknown
 from fedeffect.study.table import USUAL_BLANKS
 
 TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
@@ -17,21 +19,7 @@ MAYBE_TEXT_SUFFIXES = (".txt", ".txt.gz")
 PARQUET_SUFFIXES = (".parquet", ".pq")
 STATISTICAL_SUFFIXES = (".sas7bdat", ".xpt", ".dta")
 
-LossKind = Literal[
-    "undated records",
-    "undated deaths",
-    "records of nobody",
-    "deaths of nobody",
-    "blank results",
-    "late deaths",
-    "early deaths",
-    "faulty periods",
-    "absent periods",
-    "shared ids",
-    "unended records",
-    "absent tables",
-    "repeated parts",
-]
+_FAULTS = (*ACCEPTABLE, "repeated parts")
 TimesHeld = Literal["as written", "instants", "dates and instants"]
 
 
@@ -78,7 +66,7 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     schema: str | None = None
     """Of OMOP tables. Those of the vocabulary may be in a `vocabulary_schema` of their own."""
     vocabulary_schema: str | None = None
-    accept: tuple[LossKind, ...] = ()
+    accept: tuple[str, ...] = ()
     """The faults of its tables that the hospital has looked into, and says are harmless."""
     time_zone: str | None = None
     """The hospital's, on whose clock timestamps that state a zone are read."""
@@ -121,6 +109,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
                 ZoneInfo(self.time_zone)
             except (KeyError, ValueError, OSError):
                 raise ValueError('`time_zone` must name a zone, such as "Asia/Tokyo" or "UTC"') from None
+        for fault in sorted({*self.accept} - {*_FAULTS}):
+            raise ValueError(f"`accept`: {unknown('fault', fault, _FAULTS)}")
         if self.decimal not in (None, ".", ","):
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:

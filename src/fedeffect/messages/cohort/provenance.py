@@ -3,6 +3,7 @@
 A site makes these arrays safe to send as they are, so they get no further noise.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import compress
@@ -11,18 +12,23 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from fedeffect.messages import layout
 from fedeffect.messages.gaps import shares_of
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import outcomes_of
 from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.reasons import REASONS
+from fedeffect.study.omop.sections import folded
 
 VERSION_BYTES = 48
 NAME_BYTES = 112
 BARRED_MARKS = 1024
 """A concept's mark is its place among those that a request lists, modulo this."""
+_DIGITS = (10, 11, 12, 13, 14, 16, 18, 20, 22, 25, 28, 32, 36, 40, 45, 50, 56, 63, 70, 80, 90)
+STEPS = np.array([*range(10), *(digits * 10**power for power in range(9) for digits in _DIGITS)])
+"""The counts to which a site rounds its account of records."""
 
 OFFERED_MEASUREMENTS = 24
 """In Profile, a site describes this many of its commonest measurements after the covariates. A judgement."""
@@ -51,6 +57,14 @@ class SiteProvenance:
     """For those that enough of its people have: a lower bound on their share, and the usual domain."""
     unrecorded_outcomes: set[str]
     """In Score: those that it is left out of."""
+    local_names: dict[str, int]
+    """The `mark_of_names` of each set that lists local ids."""
+    people: dict[str, int]
+    """About how many in its whole database have a record of each set. 0 if they are too few to show."""
+    doubts: dict[tuple[str | None, str], int]
+    """About how many patients each reason touches, by concept set. None is for people and deaths."""
+    weighty_doubts: set[tuple[str | None, str]]
+    """Those that could move the answer, though the site has stayed in."""
 
 
 class UsualOutcome(Struct, frozen=True):
@@ -78,6 +92,12 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
         "omop_versions": ("uint8", (2, VERSION_BYTES)),
         "omop_set_hashes": ("int64", (sets,)),
         "omop_recorded_sets": ("uint8", (sets,)),
+        "omop_local_names": ("int64", (sets,)),
+        "omop_account": (
+            "uint8",
+            (sets + 1, 1 + len(REASONS)),
+        ),  # places in `STEPS`, of those used and doubted
+        "omop_weighty": ("int64", (sets + 1,)),  # a bit for each reason
         "omop_homes": ("uint8", (sets,)),  # a bit for each domain
         "omop_unmapped_percent": ("uint8", (len(DOMAINS),)),
         "omop_names": ("uint8", (len(measurements_of(question)), NAME_BYTES)),
@@ -98,6 +118,7 @@ def check(summary: Message) -> None:
     ):
         layout.check_range(summary, f"omop_{name}", 0, 1)
     layout.check_range(summary, "omop_outcome_domains", 0, len(DOMAINS) - 1)
+    layout.check_range(summary, "omop_account", 0, len(STEPS) - 1)
     layout.check_range(summary, "omop_unmapped_percent", 0, 100)
     layout.check_range(summary, "omop_measurements", 0, columns.LARGEST_ID)
 
@@ -110,6 +131,8 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
     outcomes = outcomes_of(question)
     shares = (shares_of(arrays["omop_outcome_shares"]) / 2).tolist()
     recorded = zip(outcomes, shares, arrays["omop_outcome_domains"].tolist(), strict=True)
+    rows = [*sets, None]
+    account = STEPS[arrays["omop_account"]]
     return SiteProvenance(
         vocabulary,
         release,
@@ -124,7 +147,37 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
         barred=frozenset(np.flatnonzero(np.unpackbits(arrays["omop_barred"])).tolist()),
         outcomes={name: (share, DOMAINS[domain]) for name, share, domain in recorded if share},
         unrecorded_outcomes=set(compress(outcomes, arrays["omop_unrecorded"])),
+        local_names={
+            name: mark for name, mark in zip(sets, arrays["omop_local_names"].tolist(), strict=True) if mark
+        },
+        people=dict(zip(sets, account[:-1, 0].tolist(), strict=True)),
+        doubts={
+            (rows[row], [*REASONS][at]): int(account[row, 1 + at]) for row, at in np.argwhere(account[:, 1:])
+        },
+        weighty_doubts={
+            (row, reason)
+            for row, bits in zip(rows, arrays["omop_weighty"].tolist(), strict=True)
+            if bits
+            for at, reason in enumerate(REASONS)
+            if bits >> at & 1
+        },
     )
+
+
+def mark_of_names(names: str) -> int:
+    """A hash of what a site calls a set's local ids, which is never 0."""
+    return int(sha256(folded(names).encode())[:14], 16) + 1
+
+
+def usual_names(question: Question, summaries: Iterable[Message]) -> dict[str, int]:
+    """For each set that lists local ids, the mark that most sites give it, or 0 if they are split."""
+    sites = [read_provenance(question, summary).local_names for summary in summaries]
+    usual = {}
+    for name in sorted({name for site in sites for name in site}):
+        marks = Counter(site[name] for site in sites if name in site)
+        [(mark, votes)] = marks.most_common(1)
+        usual[name] = mark if 2 * votes > marks.total() else 0
+    return usual
 
 
 def usual_outcomes(question: Question, summaries: Iterable[Message]) -> dict[str, UsualOutcome]:

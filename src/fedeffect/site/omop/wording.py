@@ -1,5 +1,7 @@
 """A study of OMOP tables in words, with the site's own names for its concepts, for whoever approves it."""
 
+from collections.abc import Callable
+
 from fedeffect.data.omop import vocabulary
 from fedeffect.data.omop.opening import opened
 from fedeffect.data.sources.source import TableError
@@ -30,23 +32,21 @@ def in_words(home: SiteHome, question: Question) -> list[str]:
         return f"{names.get(concept, 'an unknown concept')} ({concept})"
 
     sets = (f"{name} is {set_in_words(concepts, named)}." for name, concepts in design.concepts.items())
-    lookbacks = (_lookback_in_words(name, lookback) for name, lookback in design.lookbacks.items())
+    lookbacks = (_lookback_in_words(name, lookback, named) for name, lookback in design.lookbacks.items())
     return [*design_in_words(question), *sets, *lookbacks]
 
 
-def _lookback_in_words(name: str, lookback: Lookback) -> str:
+def _lookback_in_words(name: str, lookback: Lookback, named: Callable[[int], str]) -> str:
     first, last = lookback.days
     start = "at any time up" if first == -LONGEST_DAYS else f"from day {first}"
-    return f"{name} is {_TAKEN[lookback.take]} {lookback.concepts}, {start} to day {last}."
+    units = lookback.units_in_words(named)
+    return f"{name} is {_TAKEN[lookback.take]} {lookback.concepts}{units}, {start} to day {last}."
 
 
 def _names(home: SiteHome, design: Design) -> dict[int, str]:
     sets = design.concepts.values()
-    ids = [
-        concept
-        for each in sets
-        for concept in (*each.included, *each.exclude, *each.exclude_only, *each.results)
-    ]
+    units = (unit for each in design.lookbacks.values() for unit in each.units)
+    ids = [*(concept for each in sets for concept in each.listed), *units]
     allowed = allowance(home.policy().resources)
     with check_folder(home) as scratch, opened(home.source(), allowed, scratch) as (engine, tables):
         return vocabulary.names_of(engine, tables, ids)

@@ -81,6 +81,11 @@ class Design(Struct, frozen=True):
         return names
 
     @property
+    def timed(self) -> tuple[str, ...]:
+        """Those of them whose records' ends decide a patient's time at risk."""
+        return self.arms if self.new_users and self.new_users.on_treatment else ()
+
+    @property
     def landmark(self) -> int:
         """Time at risk starts after this day."""
         return self.index.landmark_days or 0

@@ -1,6 +1,6 @@
 """What a compiled cohort holds beyond a `Table`'s columns: each outcome's events, and patients' history."""
 
-from typing import Literal, NamedTuple, Protocol, get_args
+from typing import Any, Literal, NamedTuple, Protocol, get_args
 
 import numpy as np
 from msgspec import Struct
@@ -13,6 +13,15 @@ Domain = Literal["condition", "drug", "procedure", "measurement", "observation",
 DOMAINS: tuple[Domain, ...] = get_args(Domain)
 CORE_DOMAINS, OPTIONAL_DOMAINS = DOMAINS[:4], DOMAINS[4:]
 """Many sound databases have no records of the second kind."""
+TABLES: dict[Domain, str] = {
+    "condition": "condition_occurrence",
+    "drug": "drug_exposure",
+    "procedure": "procedure_occurrence",
+    "measurement": "measurement",
+    "observation": "observation",
+    "device": "device_exposure",
+    "visit": "visit_occurrence",
+}
 
 Rows = NDArray[np.intp]
 """Rows of the table, in rising order."""
@@ -49,15 +58,22 @@ class History(Protocol):
         """It reads from the first of the rows to the last, so give it a block at a time."""
 
 
-class Loss(Struct, frozen=True, omit_defaults=True):
-    """Records that a study needs, and that the site cannot use or cannot see."""
+class Doubt(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Records that a study may need, and that a site drops, cuts short or cannot be sure of."""
 
-    cause: str  # which may be released
+    reason: str  # among `reasons.REASONS`
     concept_set: str | None  # None if it bears on the whole cohort
     patients: int | None  # None if it is everyone's, whatever their records
-    tolerated: int  # the most patients that could not move the answer
-    domain: Domain | None = None
-    """One that the site lacks. The loss is real only if other sites find the set's records there."""
+    tolerated: int | None
+    """The most patients that could not move the answer. None if the hospital has accepted it."""
+    column: str | None = None  # the only one that it bears on
+    domain: Domain | None = None  # whose table the site lacks
+    example: tuple[str, int | None] | None = None
+    """The name of the commonest concept behind it, and that one's patients."""
+
+    @property
+    def could_matter(self) -> bool:
+        return self.tolerated is not None and (self.patients is None or self.patients >= self.tolerated)
 
 
 class Home(Struct, frozen=True):
@@ -66,7 +82,7 @@ class Home(Struct, frozen=True):
     concept_set: str
     domain: Domain
     patients: int
-    tolerated: int  # as for a `Loss`
+    tolerated: int  # as for a `Doubt`
 
 
 class Provenance(Struct, frozen=True, omit_defaults=True):
@@ -96,8 +112,14 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     """Whether some months were taken out of observation, since a table has no records in them."""
     barred_hashes: tuple[int, ...]
     """Of the concepts that the policy lists as barred. The first bits of each are its cell."""
-    losses: tuple[Loss, ...] = ()
+    losses: tuple[dict[str, Any], ...] = ()
+    """Only in a cohort that release 0.6.0 stored, whose version covers them."""
     homes: tuple[Home, ...] = ()
+    set_people: dict[str, int] = {}
+    """The people in the whole database with a record of each set that is used."""
+    doubts: tuple[Doubt, ...] = ()
+    local_names: dict[str, str] = {}
+    """What the vocabulary calls the local ids that each set lists, unless the set says what they must be."""
 
 
 class CohortTable(Table, Protocol):

@@ -170,7 +170,11 @@ def _check_concepts(design: Design) -> None:
             )
         if 0 in included:
             raise StudyError(f"The concept set {name!r} lists 0, which stands for every unmapped record.")
-        ids += len(included) + len(concepts.exclude) + len(concepts.exclude_only) + len(concepts.results)
+        if concepts.ignored_results and not concepts.results:
+            raise StudyError(f"The concept set {name!r} has `ignored_results`, so it needs `results`.")
+        for result in {*concepts.results}.intersection(concepts.ignored_results):
+            raise StudyError(f"The concept set {name!r} both counts and ignores the result {result}.")
+        ids += len(concepts.listed) + len(concepts.ignored_results)
     if len(design.concepts) > MAX_CONCEPT_SETS or ids > MAX_CONCEPT_IDS:
         raise StudyError(
             f"[concepts] may have {MAX_CONCEPT_SETS:,} sets, with {MAX_CONCEPT_IDS:,} ids in all. It has "
@@ -236,6 +240,16 @@ def _check_lookbacks(design: Design) -> None:
             raise StudyError(
                 f'In the lookback {name!r}, take = "latest" and `unit` need each other. The unit is a '
                 "concept id, or 0 for values that have none."
+            )
+        units = [
+            lookback.unit,
+            *(unit for unit, _ in lookback.other_units or ()),
+            *(lookback.ignored_units or ()),
+        ]
+        if len(units) > 1 and (lookback.unit is None or len({*units}) < len(units)):
+            raise StudyError(
+                f"The lookback {name!r} needs a `unit` beside its `other_units` or `ignored_units`, and may "
+                "name each unit only once."
             )
         if not 0 <= (lookback.unit or 0) < 2**53:
             raise StudyError(f"The `unit` of the lookback {name!r} is not a concept id.")

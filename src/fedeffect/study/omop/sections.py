@@ -11,7 +11,12 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 LONGEST_DAYS = 73_050  # two centuries, so that a window can stand for "at any time"
 
+FIRST_LOCAL_ID = 2_000_000_000
+"""The ids from here on are each hospital's own."""
+
 ConceptIds = tuple[Annotated[int, Meta(ge=0, lt=2**53)], ...]
+UnitId = Annotated[int, Meta(ge=0, lt=2**53)]
+Factor = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Day = Annotated[int, Meta(ge=-LONGEST_DAYS, le=LONGEST_DAYS)]
 Days = Annotated[int, Meta(ge=0, le=LONGEST_DAYS)]
 Window = tuple[Day, Day]
@@ -30,6 +35,10 @@ class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
     exclude_only: ConceptIds = ()
     results: ConceptIds = ()
     """A measurement or observation counts only if its `value_as_concept_id` is one of these."""
+    ignored_results: ConceptIds = ()
+    """Results that are known not to count, so that no site asks about them."""
+    names: Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=1000)] = ()
+    """What a site's vocabulary may call the local ids that the set lists."""
     during: str | None = None
     """Another set. A record counts only on a day that one of that set's records covers."""
     death: bool | Literal["during"] = False
@@ -38,6 +47,16 @@ class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def included(self) -> tuple[int, ...]:
         return (*self.include, *self.include_only)
+
+    @property
+    def listed(self) -> tuple[int, ...]:
+        """The ids that decide which records count."""
+        return (*self.included, *self.exclude, *self.exclude_only, *self.results)
+
+
+def folded(name: str) -> str:
+    """A concept's name, as names are compared."""
+    return " ".join(name.casefold().split())
 
 
 def as_set(concepts: ConceptIds | ConceptSet) -> ConceptSet:
@@ -113,3 +132,17 @@ class Lookback(_Section, frozen=True, kw_only=True):
     take: Literal["any", "count", "latest", "days"] = "any"
     unit: int | None = None
     """The concept of the unit in which the `latest` value must be recorded; 0 for none."""
+    other_units: Annotated[tuple[tuple[UnitId, Factor], ...], Meta(max_length=20)] | UnsetType = UNSET
+    """Further units that are read, each with the factor that converts its values to `unit`."""
+    ignored_units: Annotated[tuple[UnitId, ...], Meta(max_length=100)] | UnsetType = UNSET
+    """Units that are known not to be wanted, so that no site asks about them."""
+
+    @property
+    def units(self) -> dict[int, float]:
+        """Every unit that is read, with its factor."""
+        return {} if self.unit is None else {**dict(self.other_units or ()), self.unit: 1.0}
+
+    def units_in_words(self, name: Callable[[int], str]) -> str:
+        """A clause that begins with a comma, or nothing."""
+        others = (f", or in {name(unit)} times {factor:g}" for unit, factor in self.other_units or ())
+        return f", in {name(self.unit)}" * bool(self.unit) + "".join(others) if self.unit is not None else ""

@@ -1,0 +1,273 @@
+"""Accounts for the records that a study needs: it counts the patients whom each kind of doubt touches.
+
+There is one rule. A count could move the answer if it passes a share of the patients whom it bears on.
+Whether the site then sits out tells of patients, so `cohort/vetting` decides that.
+"""
+
+import math
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.tables import Tables
+from fedeffect.data.omop.vocabulary import Resolved, names_of
+from fedeffect.dictionary.fillers import MOST_MISREAD, codes_among, has_pile_of_zeros
+from fedeffect.study.omop.design import Design
+from fedeffect.study.omop.events import Doubt, Home
+from fedeffect.study.omop.reasons import REASONS
+from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback, Window
+
+DECIDING, ADJUSTING = 0.02, 0.1
+"""The most that may be lost of what decides an outcome, an arm or follow-up, and of anything else."""
+_MOST_MOVED = 0.5  # standard errors of a risk, at which its interval covers 92%
+_CHECKED_VALUES = 16_384
+_OF_ANY_DAY = ("undated records", "unended records", "unclosed visits")
+"""Such a record may bear on any day, so it is weighed against all of its set's."""
+_OF_LENGTH = ("blank ends", "one-day records")
+_COUNTED_AS = {"blank results": "results that may be lost", "unclosed visits": "unended records"}
+ARMS = "(SELECT DISTINCT person, treated FROM starts WHERE treated IS NOT NULL)"
+
+
+class Count(NamedTuple):
+    """So many `patients`, `among` so many whom it bears on. A risk can be wrong by that share of itself."""
+
+    reason: str
+    concept_set: str | None  # None if it bears on the whole cohort
+    patients: float
+    among: int
+    column: str | None = None  # the only one that it bears on
+    share: float | None = None  # that may be lost, if not its reason's
+    example: tuple[int, int] | None = None  # the commonest concept behind it, and its patients
+
+
+class Reading(NamedTuple):
+    """A concept set, and the days on which one of a design's rules or columns reads it."""
+
+    concept_set: str
+    days: Window | None  # None for anyone's records, at any time
+    column: str | None = None
+    lookback: Lookback | None = None
+
+
+def readings(design: Design, names: Collection[str]) -> Iterator[Reading]:
+    for name in names:
+        yield Reading(name, None)
+        if name in design.outcomes or name in design.censoring:
+            yield Reading(name, (design.landmark + 1, design.horizon))
+        elif name not in design.arms:
+            yield Reading(name, (-LONGEST_DAYS, -1), design.flag(name))
+    for column, lookback in design.lookbacks.items():
+        if lookback.concepts in names:
+            yield Reading(lookback.concepts, lookback.days, column, lookback)
+
+
+def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator[Count]:
+    """Of the engine's `doubts`, for each reading, in each arm and in all.
+
+    A missed record counts only if its patient has no other that is used. A misread one counts by its share of
+    her records.
+    """
+    engine.run(
+        """INSERT INTO doubts SELECT place, person, day, last_day, 'undated records', false, NULL FROM matches
+        WHERE domain IS NOT NULL AND is_undated(day)"""
+    )
+    read = [*readings(design, resolved.members)]
+    _put_readings(engine, design, read)
+    for at, reason, is_missed, patients, used, example in engine.rows(
+        f"""WITH entries AS (
+            SELECT id, person, day, coalesce(reason = 'codes for unknown', true) AS is_used,
+                reason, NOT is_used AS is_missed, unit AS example
+            FROM (
+                SELECT id, person, day, unit, CASE WHEN is_valued = 0 THEN NULL
+                    WHEN value IS NULL THEN 'blank values'
+                    WHEN (id, unit) NOT IN (SELECT id, unit FROM settled_units) THEN 'other units'
+                    WHEN (id, unit, value) IN (SELECT id, unit, value FROM codes) THEN 'codes for unknown'
+                END AS reason
+                FROM matches JOIN readings USING (place)
+                WHERE is_valued = 1 OR place IN (SELECT place FROM doubts)
+            )
+            UNION ALL SELECT id, person, day, day IS NULL, reason::VARCHAR,
+                is_missed AND reason <> 'undated records', example
+            FROM doubts JOIN readings USING (place)
+        ), by_patient AS (
+            SELECT id, person, reason, is_missed, count(*) AS records, min(example) AS example,
+                sum(count(*) FILTER (is_used)) OVER (PARTITION BY id, person) AS used
+            FROM entries JOIN readings USING (id) LEFT JOIN cohort USING (person)
+            WHERE is_whole = 1 OR day::BIGINT - day0 BETWEEN first_day AND least(last_day, at_risk)
+            GROUP BY id, person, reason, is_missed
+        ), weighed AS (
+            SELECT *, CASE WHEN is_missed THEN 1000 * (used = 0)::INT
+                WHEN reason IN ('unended records', 'unclosed visits') THEN 1000
+                ELSE least(1000 * records // greatest(used, 1), 1000) END AS weight
+            FROM by_patient LEFT JOIN {ARMS} USING (person)
+        ), scopes AS (
+            SELECT *, unnest(CASE WHEN treated IS NULL THEN [2] ELSE [2, treated::INT] END) AS scope
+            FROM weighed
+        )
+        SELECT id, reason, is_missed, sum(thousandths) // 1000, coalesce(min(used), 0),
+            max((patients, example)) FILTER (example <> 0)
+        FROM (
+            SELECT id, scope, reason, is_missed, example, sum(weight) AS thousandths, count(*) AS patients
+            FROM scopes WHERE reason IS NOT NULL AND weight > 0 GROUP BY ALL
+        ) LEFT JOIN (SELECT id, scope, count(DISTINCT person) AS used FROM scopes WHERE used > 0 GROUP BY ALL)
+            USING (id, scope)
+        GROUP BY id, scope, reason, is_missed ORDER BY id, scope, reason, is_missed"""
+    ):
+        reading = read[at]
+        if _bears_on(design, reading, reason, is_missed):
+            yield Count(
+                _COUNTED_AS.get(reason, reason),
+                reading.concept_set,
+                patients,
+                used + patients * is_missed,
+                reading.column,
+                _share_of(reason, is_missed),
+                example and example[::-1],
+            )
+    engine.run("DROP TABLE readings; DROP TABLE settled_units; DROP TABLE codes")
+
+
+def _bears_on(design: Design, reading: Reading, reason: str, is_missed: bool) -> bool:
+    name = reading.concept_set
+    if reason in _OF_ANY_DAY:
+        return reading.days is None
+    if reason in _OF_LENGTH and not is_missed:
+        if reading.lookback:
+            return reading.lookback.take == "days"
+        return reading.days is None and name in design.timed
+    return reading.days is not None or name in (*design.arms, *design.outcomes, *design.censoring)
+
+
+def _share_of(reason: str, is_missed: bool) -> float | None:
+    """A record that is cut short is not lost whole, and a visit that another has followed is not going on."""
+    if reason == "unclosed visits":
+        return DECIDING
+    if reason == "codes for unknown":
+        return MOST_MISREAD
+    return ADJUSTING if reason == "blank ends" and not is_missed else None
+
+
+def _put_readings(engine: Engine, design: Design, read: list[Reading]) -> None:
+    """A unit is settled if the study reads it in any lookback of the same concepts, or says to ignore it."""
+    places = {name: place for place, name in enumerate(design.concepts)}
+    valued = {at: each.lookback for at, each in enumerate(read) if each.lookback and each.lookback.units}
+    engine.put(
+        "readings",
+        {
+            "id": range(len(read)),
+            "place": [places[each.concept_set] for each in read],
+            "first_day": [each.days[0] if each.days else 0 for each in read],
+            "last_day": [each.days[1] if each.days else 0 for each in read],
+            "is_whole": [each.days is None for each in read],
+            "is_valued": [at in valued for at in range(len(read))],
+        },
+    )
+    settled = [
+        (at, unit)
+        for at, own in valued.items()
+        for each in valued.values()
+        if design.concepts[each.concepts] == design.concepts[own.concepts]
+        for unit in (*each.units, *(each.ignored_units or ()))
+    ]
+    engine.put("settled_units", {"id": [at for at, _ in settled], "unit": [unit for _, unit in settled]})
+    engine.run("CREATE TEMP TABLE codes (id BIGINT, unit BIGINT, value FLOAT)")
+    for at, lookback in valued.items():
+        for unit in lookback.units:
+            codes = _codes(engine, places[lookback.concepts], unit)
+            engine.run(f"INSERT INTO codes SELECT {at}, {unit:d}, unnest($codes::FLOAT[])", codes=codes)
+
+
+def _codes(engine: Engine, place: int, unit: int) -> list[float]:
+    """As in a flat table's column. A number that is 0 for most says that they had none."""
+    values = engine.arrays(
+        f"""SELECT value::DOUBLE AS value FROM matches WHERE place = {place} AND unit = {unit:d}
+        AND value IS NOT NULL ORDER BY hash(person, day, value), value LIMIT {_CHECKED_VALUES}"""
+    )["value"]
+    is_zero_one = has_pile_of_zeros(values) and 2 * np.count_nonzero(values == 0) < len(values)
+    return [*codes_among(values).tolist(), *[0.0] * bool(is_zero_one)]
+
+
+def count_in_database(design: Design, resolved: Resolved) -> Iterator[Count]:
+    """What shows only in the whole database, or is surer there than in a small cohort."""
+    for name, tally in resolved.tallies.items():
+        yield Count("undated records", name, tally.undated, tally.patients)
+        other = design.outcomes[0] if name in design.openers else design.arms[0]
+        like = resolved.tallies[other] if len(resolved.members[other]) else resolved.deaths
+        yield Count("records of nobody", name, tally.unjoined(like), tally.patients)
+        if design.concepts[name].results:
+            yield Count("blank results", name, tally.resultless, tally.patients)
+    for reading in readings(design, resolved.members):
+        name, tally = reading.concept_set, resolved.tallies[reading.concept_set]
+        if reading.days is None and name not in design.arms:
+            continue
+        for domain in tally.homes or sorted(resolved.domains[name]):
+            people, retired = resolved.unplaced.get(domain, (0, 0))
+            yield Count("retired concepts", name, retired, tally.patients + retired, reading.column)
+            yield Count("unplaced concepts", name, people, tally.patients + people, reading.column)
+
+
+def weigh(
+    engine: Engine,
+    tables: Tables,
+    design: Design,
+    resolved: Resolved,
+    counts: Iterable[Count],
+    accepted: Collection[str],
+) -> Iterator[Doubt]:
+    """The largest count of each kind, and the one that is furthest past its share, if that is another."""
+    counted = [each for each in counts if each.patients >= 1]
+    examples = sorted({each.example[0] for each in counted if each.example})
+    names = names_of(engine, tables, examples) if examples else {}
+    struck = set_patients(engine, design)
+    alike: dict[tuple[str, str | None, str | None], list[Doubt]] = {}
+    for each in counted:
+        share = each.share or REASONS[each.reason].most or _harmless(design, each.concept_set, struck)
+        concept, patients = each.example or (0, 0)
+        alike.setdefault((each.reason, each.concept_set, each.column), []).append(
+            Doubt(
+                reason=each.reason,
+                concept_set=each.concept_set,
+                patients=int(each.patients),
+                tolerated=None if each.reason in accepted else int(share * each.among),
+                column=each.column,
+                example=(names[concept], patients) if names.get(concept) else None,
+            )
+        )
+    for doubts in alike.values():
+        by_size = sorted(doubts, key=lambda each: (each.patients or 0, each.could_matter))
+        yield from dict.fromkeys([by_size[-1], *[each for each in by_size if each.could_matter][-1:]])
+    for name, domain in resolved.unfilled.items():
+        yield Doubt(reason="unseen tables", concept_set=name, patients=None, tolerated=0, domain=domain)
+    for name, domains in resolved.unlisted.items() if "absent tables" not in accepted else ():
+        for domain in sorted(domains.difference(resolved.filled)):
+            yield Doubt(reason="absent tables", concept_set=name, patients=None, tolerated=0, domain=domain)
+
+
+def set_patients(engine: Engine, design: Design) -> dict[str, int]:
+    """The cohort's patients with a record of each set, up to the end of their follow-up."""
+    found = dict(
+        engine.rows(
+            """SELECT place, count(DISTINCT person) FROM matches JOIN cohort USING (person)
+            WHERE day <= day0 + at_risk GROUP BY place"""
+        )
+    )
+    return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
+
+
+def find_homes(design: Design, resolved: Resolved, struck: Mapping[str, int]) -> Iterator[Home]:
+    """What this site would lose without a table, which tells a site that lacks it."""
+    for name, tally in resolved.tallies.items():
+        tolerated = int(_harmless(design, name, struck) * tally.patients)
+        for domain, patients in zip(tally.domains, tally.held, strict=True):
+            if domain in resolved.unlisted[name] and patients >= tolerated:
+                yield Home(name, domain, patients, tolerated)
+
+
+def _harmless(design: Design, name: str | None, struck: Mapping[str, int]) -> float:
+    """The share that may be lost. A risk's standard error is about itself over the root of its events."""
+    if name and name not in design.with_settings(design.outcomes):
+        return DECIDING if name in design.with_settings([*design.arms, *design.censoring]) else ADJUSTING
+    events = struck[name if name and name in design.outcomes else design.outcomes[0]]
+    return min(DECIDING, _MOST_MOVED / math.sqrt(max(events, 1)))

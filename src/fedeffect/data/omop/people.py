@@ -1,0 +1,108 @@
+"""Counts the patients whose deaths, observation periods, ages or sexes are in doubt, for `accounts`."""
+
+from collections.abc import Iterator, Mapping
+
+from fedeffect.data.omop.accounts import ARMS, DECIDING, Count
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.outages import Outage
+from fedeffect.data.omop.patients import IS_AGE
+from fedeffect.data.omop.vocabulary import Resolved
+from fedeffect.study.omop import columns
+from fedeffect.study.omop.design import Design
+
+_SOON_DAYS = (30, 180)
+_END_OF_DATA = "SELECT last_day FROM observed GROUP BY last_day ORDER BY count(*) DESC, last_day DESC LIMIT 1"
+_YEAR = "year(DATE '1970-01-01' + {}::INTEGER)"
+_START = "cohort.day0 + observed_from"
+_DOUBTS = {
+    "absent periods": "person NOT IN (SELECT person FROM periods)",
+    "faulty periods": """person NOT IN (SELECT person FROM cohort)
+        AND person IN (SELECT person FROM periods WHERE NOT coalesce(first_day <= last_day, false))""",
+    # Periods may all start with the data, before some patients were born, but no data start so long ago.
+    "undated periods": f"""$prior > 0 AND observed_from IS NOT NULL
+        AND (is_usual_filler({_START}) OR {_YEAR.format(f"({_START})")} < least(born - 1, 1970))""",
+    "shared ids": "greatest(births - 1, 0)",
+    "late births": f"born <= year + 1 AND {_YEAR.format('firsts.day')} < born",
+    "unknown ages": f"NOT coalesce({IS_AGE}, false)",
+    "unknown sexes": "sex IS NULL",
+}
+_COLUMNS = {"unknown ages": columns.AGE, "unknown sexes": columns.SEX}
+
+
+def count_people(
+    engine: Engine, design: Design, resolved: Resolved, gaps: Mapping[str, list[Outage]]
+) -> Iterator[Count]:
+    """In each arm, and in both. `gaps` are the outages that only some of the other outcomes have."""
+    [(patients, days)] = engine.rows("SELECT count(*), sum(at_risk) FROM cohort")
+    for name, outages in gaps.items():
+        if lost := _days_in(engine, outages):
+            yield Count("outages", name, patients * lost // days, patients)
+    yield from _of_deaths(engine, design, resolved)
+    for patients, *counts in engine.rows(
+        f"""SELECT count(*), {", ".join(f"coalesce(sum(({each})::INT), 0)" for each in _DOUBTS.values())}
+        FROM (
+            SELECT *, {_YEAR.format("day0")} AS year, year - born AS age FROM starts
+                JOIN persons USING (person)
+        ) LEFT JOIN cohort USING (person, day0) LEFT JOIN firsts USING (person)
+        WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
+        prior=design.index.prior_observation_days,
+    ):
+        for reason, count in zip(_DOUBTS, counts, strict=True):
+            yield Count(reason, None, count, patients, _COLUMNS.get(reason))
+
+
+def _days_in(engine: Engine, outages: list[Outage]) -> int:
+    query = (
+        "SELECT sum(greatest(least(day0 + at_risk, $resumed - 1) - greatest(day0, $paused), 0)) FROM cohort"
+    )
+    return sum(engine.rows(query, **outage._asdict())[0][0] or 0 for outage in outages)
+
+
+def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[Count]:
+    """In each arm, and in both. A lost death that only competes passes for censoring.
+
+    Deaths of nobody are taken to hide among those who left, or anywhere in an arm that has no death.
+    """
+    unjoined = resolved.deaths.unjoined(resolved.tallies[design.arms[0]])
+    unjoined_share = unjoined / max(unjoined + resolved.deaths.patients, 1)
+    fatal = [name for name in resolved.tallies if design.concepts[name].death]
+    for arm, patients, dead, undated, early, counted, followed, left in engine.rows(
+        f"""SELECT treated, count(*), count(deaths.person),
+            count(deaths.person) FILTER (is_undated(day)),
+            count(*) FILTER (day < starts.day0 AND NOT is_undated(day)),
+            count(*) FILTER (day = cohort.day0 + at_risk), count(at_risk),
+            count(*) FILTER (at_risk < $horizon AND cohort.day0 + at_risk NOT IN ({_END_OF_DATA}))
+        FROM starts LEFT JOIN deaths USING (person) LEFT JOIN cohort USING (person)
+        WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
+        horizon=design.horizon,
+    ):
+        late = max(_bunched(engine, design, days, arm) for days in _SOON_DAYS)
+        for name in fatal:
+            yield Count("undated deaths", name, undated, dead)
+            yield Count("early deaths", name, early, dead)
+            yield Count("late deaths", name, late, counted)
+        yield Count("undated deaths", None, undated, patients)
+        yield Count("early deaths", None, early, patients, share=DECIDING)
+        yield Count("late deaths", None, late, followed)
+        hidden = min(unjoined_share * (left if dead else followed), unjoined)
+        yield Count("deaths of nobody", None, hidden, followed)
+    for name in fatal:
+        yield Count("deaths of nobody", name, unjoined, resolved.deaths.patients)
+
+
+def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int:
+    """Those in so many days after observation ends, beyond twice those in as many days after that.
+
+    Patients who leave go on dying at a steady rate, and so do those whose period ends because the data do.
+    """
+    [(soon, later)] = engine.rows(
+        f"""SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + $horizon),
+            count(*) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
+        FROM cohort JOIN observed USING (person) JOIN deaths USING (person) JOIN {ARMS} USING (person)
+        WHERE treated = coalesce($arm::BOOLEAN, treated) AND last_day = day0 + at_risk
+            AND at_risk < $horizon AND day > last_day AND last_day NOT IN ({_END_OF_DATA})""",
+        days=days,
+        arm=arm,
+        horizon=design.horizon,
+    )
+    return int(soon - 2 * later)
