@@ -48,6 +48,16 @@ A file that lies empty for over 1 s is a tightening. An edit that gives somethin
 A mistake on a machine that is then lost or renamed takes `site policy --resume`.
 A change is entered 50 ms after it is seen, or 1 s if the file is empty or unreadable, since it may be half saved.
 
+## Every loosening needs the command (0.7.0)
+
+The exception for what no earlier policy allowed was the last hole (L12): a draft that no node had read, copied without its date, lifted a bar. It was also the reason for every use of dates.
+Now an edit ends its machine's entries only if it is as strict as they are. That deletes `PolicyFile`, `arrived_at` and the search of earlier policies. The simulator's checker is stricter: only `accept` lifts a bar, and `put_back` also draws drafts.
+
+The cost is one command when a hospital allows a new column. **The outside case `new_authority_revives_old_decisions` fails as written,** at its setup: it lifts a bar by replacing the file, which is L12's own event.
+Four tests that pinned the lifting by an edit now accept first, or assert that the bar holds. `test_a_file_is_put_back_if_it_is_older_than_any_that_was_seen_unless_that_was_dated_ahead` went with the dates, for `test_a_draft_that_no_node_has_read_lifts_no_bar_until_it_is_accepted`.
+`test_what_a_hospital_has_never_taken_away_needs_only_an_edit` and `test_a_new_policy_from_a_machine_whose_clock_is_ahead_lifts_a_bar` are renamed for what they now assert.
+`test_a_copy_of_the_first_policy_file_is_no_new_decision_but_the_same_words_written_anew_are` had gone in 0.6.0 for the same reason: a copied first file binds.
+
 ## The simulator
 
 The scenario `policies` edits, mistypes, misdates and puts back files, copies disks without dates, and loses books. Its first failures were all of the checker: it held a machine to a bar that was overwritten before

@@ -74,10 +74,36 @@ These too were weighed by reasoning. The 5 s is a judgement: a small network's p
 It costs a confirmation after a restore during which the coordinators' machines were off. After a reboot of most coordinators with one site down, it also cost an operator's `status`, [which now is seldom needed](reboots-with-a-site-down.md).
 A withdrawn site exchanges its log every 2 s, where it was 5, so that it can keep watch.
 
+## A hospital's own memory is the only proof (0.7.0)
+
+The watch left two ways to lose a decision (L1): a site cut off for under 5 s, and one behind a firewall that refuses connections. The second cannot be closed from the witness's side.
+"The coordinators were stopped" and "I was refused while they ran, and then their disks went back" give a site the same bytes. So a bystander's word cannot clear a hospital.
+
+But a decision is made on one of the hospital's own machines. If each of those has run since before the restore, and had the network's whole log then, its memory holds every decision.
+So a doubt now ends only on that condition too. The disk of a machine that restarted counts for nothing.
+
+| Option | Result |
+|---|---|
+| Every hospital and the operator confirm after every restore | It would delete most of this module. But a restore that provably lost nothing would need 41 people, and the outside cases that restore with the sites running require it to carry on |
+| A receipt waits until most sites have heard | Sound with no timing, but then no hospital can withdraw while most others are offline |
+| A true lease, with no credit for closed ports | Sound, but a restore takes longer than any lease that a withdrawal can wait for |
+| **The hospital's own machines ran throughout** | Chosen. One field in the exchange, and the memory of earlier restores (`_endings`) is deleted |
+
+The first three were weighed by reasoning. A revocation has no machine of its own, so there the 5 s gap is closed by waiting: its receipt takes 6 s unless every site has heard, and by then a silent site has lost its watch.
+A first version waited only for members, and failed its test, since a site that never registered can be a witness too.
+
+**What went wrong.** The record that a machine had shown its log also served to count who had called. With only running machines writing it, a network on new homes never ended its hearing
+(`restore_publishes_withdrawn_site`). Any machine now leaves a record of calling.
+
+**The outside case `queue_and_restore` fails by design.** Its site `e` is off during the restore, and must carry on unasked. That is the very history in which `e` withdrew and its disk went back.
+`test_a_hospital_counts_again_unasked_only_once_each_machine_has_shown_that_it_ran_throughout` stands in for it, with `test_a_site_behind_a_firewall_does_not_vouch_for_a_hospital_whose_disk_went_back`.
+Five tests in which a machine was off during a restore gained a `site rejoin`, and one keeps its node running. `test_a_withdrawal_outlasts_any_one_home...` no longer asserts that there is no doubt.
+In the simulator, "silent in doubt" now also applies if a known machine was off, and the mutant `old-disks-vouch` shows that it bites. "No needless doubt" is checked after every restore at which all machines ran, as well as at the end.
+
 ## Limits
 
-A decision is still lost if the homes go back, the machine that made it goes back too or is unknown to them, no running site had heard of it, and the coordinators stopped within 5 s of some site's last news
-(`test_nor_does_one_that_was_cut_off_only_for_the_networks_last_seconds`). A firewall that cuts a site off by refusing its connections also passes for closed ports.
+A revocation is still lost if the homes go back, and a firewall refused every running site from before it was made (`test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations`).
+In the same history, a decision that was made on a machine of which the old homes have never heard is missing until that machine calls.
 
 After a cold start, an operator's call or one from every site is believed, though all of them may have missed what came after the disks were copied. Nothing that calls then knows more.
 Meanwhile the coordinators give what they hold, which may be an earlier version. Two running copies of a lone coordinator, or of a majority, each look like the network to members that call only that one.

@@ -9,6 +9,7 @@ Once there is room, it enters the policy and then ends the pause. A full disk al
 
 **The cost** is one more line in the release log at each start. While the disk is full, the hospital answers no study at all.
 
-**What is left.** A node that *starts* on a full disk has logged nothing in this run, and so sends nothing. Its file then binds no other machine, like that of a node that is stopped.
+**A node that started on a full disk** had logged nothing in that run, and so sent nothing. Since 0.7.0 the logged message is kept in `record/pause.json`, with the policy that the network last had, and a node that waits for room sends it too.
+A reserve file to delete would also have made room, but whatever filled the disk can take that room first.
 
-**Tests:** `test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_network`, `test_a_full_disk_alone_leaves_a_standby_free_to_answer`.
+**Tests:** `test_a_bar_reaches_the_network_from_a_node_that_starts_with_no_room`, `test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_network`, `test_a_full_disk_alone_leaves_a_standby_free_to_answer`.

@@ -1,8 +1,9 @@
-# `bar_on_stopped_machine_stays_there` (L13)
+# `site policy` showed a bar that the network did not have
 
-**It is open,** and has no expected failure.
+**Found by** a tester: `bar_on_stopped_machine_stays_there`. The node was stopped, and the standby sent 11 summaries of the column.
 
-- **Found by** a model tester of `3e5f3fee`.
-- **How it showed.** The standby sent 11 summaries for a barred column.
-- **Cause.** `policy_in_force` neither enters the file nor tells the network.
-- **Fix.** [One was written](../paths/unmerged-bar-on-stopped-machine.patch), too late for the release. Its controls and the full suite were not run.
+**The cause.** The command worked out what would be in force, and neither entered the file nor exchanged the log.
+
+**The fix.** It does both, or says that the network has NOT been told. It can now take 10 s or more if no coordinator answers.
+
+**Test:** `test_a_bar_that_site_policy_shows_on_a_stopped_machine_has_reached_the_network`.

@@ -80,6 +80,7 @@ def test_a_removal_outlasts_a_second_restore_and_a_return_does_too(stack):
         restore(backup)
         assert state_of("county") == "withdrawn"
 
+    machines.follow("fedeffect site rejoin --home county")  # it was off during the restores
     machines.start("county", "site")
     eventually(lambda: state_of("county") == "online")
     machines.kill("county")

@@ -10,14 +10,16 @@ from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
+from fedeffect.coordinator.cluster.restores import HEARING_S
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.identity import pki
 from fedeffect.site.access.policy import ColumnRules, Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.decisions.machine import Machine
-from fedeffect.site.decisions.policies import Policies, PolicyFile
+from fedeffect.site.decisions.policies import Policies
 from fedeffect.wire import api, site_api
+from fedeffect.wire.decisions import RESTORE, names
 from tests.coordinator.toy import COLUMNS, Caller, HomeInMemory, install
 from tests.simulation.loop import now
 from tests.simulation.restore_scenario import relabelled, restart
@@ -36,7 +38,6 @@ def signer(name=SITE, root_key=pki.new_key()):  # noqa: B008 (all are of one net
 
 
 SIGNER = signer()
-HOUR_NS = 3600 * 10**9
 
 
 def policy_denying(columns):
@@ -50,7 +51,7 @@ def denied_by(policy):
 @dataclass(frozen=True)
 class Disk:
     book: Book = field(default_factory=Book)
-    file: PolicyFile = field(default_factory=lambda: PolicyFile(policy_denying(()), 0, 0))
+    file: Policy = field(default_factory=lambda: policy_denying(()))
     is_mistyped: bool = False
     seen: tuple = ()
     """For the checkers: the versions of the file that a node has read here."""
@@ -118,6 +119,11 @@ class HospitalMachine(Caller):
         self.history, self.disk, self.is_cut_off = history, Disk(), False
         self.machine, self._task, self._looks = None, None, 0
         self.policies = Policies(SIGNER, SEAL, name)
+        self.has_called = self.is_known = False
+
+    @property
+    def has_run_in_step(self):
+        return self.machine is not None and self.machine.has_been_in_step
 
     def start(self):
         if self._task is None:
@@ -138,8 +144,9 @@ class HospitalMachine(Caller):
 
     async def reconcile(self, machine, carried=()):
         while True:
-            request, asked_at = machine.request(self.disk.book), now()
+            request, asked_at, self.has_called = machine.request(self.disk.book), now(), True
             reply = await self.ask(lambda sites, request=request: sites.decisions.exchange(SITE, request))
+            self.is_known = True
             book = self.disk.book.exchanged(SIGNER, reply, machine.node, is_news=machine.has_been_in_step)
             if book.entries != self.disk.book.learn(SIGNER, reply.entries).entries:
                 self.world.check(self.disk.book.is_withdrawn, "rejoining holds", "a machine withdrew unasked")
@@ -188,11 +195,11 @@ class HospitalMachine(Caller):
 
     def _readable(self):
         """No exchange carries a denial that has only ever been in a mistyped file."""
-        unread = {*SENSITIVE}.difference(*(denied_by(file.policy) for file in self.disk.seen[-1:]))
+        unread = {*SENSITIVE}.difference(*(denied_by(file) for file in self.disk.seen[-1:]))
         return tuple(each for each in self.disk.unsent if not (self.disk.is_mistyped and each.of in unread))
 
     def _settled_policy(self):
-        book, own = self.disk.book, self.disk.file.policy
+        book, own = self.disk.book, self.disk.file
         if self.disk.is_mistyped or not self.policies.has_entered(book, own):
             raise PolicyError
         self.disk = replace(self.disk, book=self.policies.note(book, own))
@@ -200,7 +207,7 @@ class HospitalMachine(Caller):
 
     @property
     def policy(self):
-        return self.policies.in_force(self.disk.book, self.disk.file.policy)
+        return self.policies.in_force(self.disk.book, self.disk.file)
 
     async def _answer(self, machine, policy, term_began_at):
         """A registration stands for any answer, since the same check of the lease lets both in."""
@@ -238,27 +245,19 @@ class HospitalMachine(Caller):
             if is_current:
                 self.history.rejoined_at = began
 
-    def toggle(self, column, dated_ahead=0):
-        denied = denied_by(self.disk.file.policy) ^ {column}
-        self.lift_all_but(denied)
-        self.place(policy_denying(denied), round(now() * 1e9) + dated_ahead)
+    def toggle(self, column):
+        self.place(policy_denying(denied_by(self.disk.file) ^ {column}))
 
-    def lift_all_but(self, denied):
-        """However a file came, it may lift only a bar that every file of this disk has had."""
-        for column in {*SENSITIVE}.intersection(*(denied_by(file.policy) for file in self.disk.seen)):
-            if self.disk.seen and column not in denied:
-                self.history.lifted_at[column] = now()
-
-    def place(self, policy, written_at):
+    def place(self, policy):
         """Whatever a file newly denies is a restriction, however it came, once a node has read it."""
-        unread = {*SENSITIVE}.difference(*(denied_by(file.policy) for file in self.disk.seen[-1:]))
+        unread = {*SENSITIVE}.difference(*(denied_by(file) for file in self.disk.seen[-1:]))
         unsent = tuple(each for each in self.disk.unsent if each.of not in unread - denied_by(policy))
-        for column in sorted(denied_by(policy) - denied_by(self.disk.file.policy)):
+        for column in sorted(denied_by(policy) - denied_by(self.disk.file)):
             self.history.restrictions.append(made := Restriction(column, now()))
             unsent = *unsent, made
         if self.policies.has_entered(self.disk.book, policy):  # the edits have cancelled out
             unsent = tuple(each for each in unsent if each.of not in SENSITIVE)
-        self.disk = replace(self.disk, file=PolicyFile(policy, written_at, round(now() * 1e9)), unsent=unsent)
+        self.disk = replace(self.disk, file=policy, unsent=unsent)
 
     def mistype_or_mend(self):
         unsent = tuple(each for each in self.disk.unsent if each.of != MISTAKE)
@@ -275,7 +274,7 @@ class HospitalMachine(Caller):
         with suppress(PolicyError):
             book = self.policies.accept(self.disk.book, self.disk.file, self._nonce())
             self.disk = replace(self.disk, book=book)
-            for lifted in {*SENSITIVE} - denied_by(self.disk.file.policy):
+            for lifted in {*SENSITIVE} - denied_by(self.disk.file):
                 self.history.lifted_at[lifted] = now()
 
     def resume(self):
@@ -393,6 +392,8 @@ class Events:
     async def restore(self, _):
         """Each home stays, is new, or is old. A copy of its files and a snapshot of its disk are alike."""
         coordinators, homes, history = list(self.world.machines.values()), self.world.homes, self.history
+        if is_orderly := self.random.random() < 0.5:
+            await self._all_running()
         image, share = self.random.choice(self.backups), self.random.choice([0, 0, 0, 0.3, 0.7, 1])
         copies = Counter(key for home in homes.values() for key in {each.key for each in home.entries})
         for coordinator in coordinators:
@@ -404,10 +405,11 @@ class Events:
         kept = {each.key for home in homes.values() for each in home.entries}
         lost = [count for key, count in copies.items() if key not in kept and key.encode() not in image[0]]
         are_most_new = sum(bool(home.entries) for home in homes.values()) < self.world.majority
-        if are_most_new or max(lost, default=0) >= self.world.majority:
+        is_one_off = any(each.is_known and not each.has_run_in_step for each in self.machines)
+        if are_most_new or is_one_off or max(lost, default=0) >= self.world.majority:
             history.doubt()
             self.world.tally["restores in doubt"] += 1
-        elif lost:
+        elif lost or not is_orderly:
             history.unsettled_at = now()
         history.restored_at, era = now(), self.bystander.era
         await restart(self.world, coordinators)
@@ -415,23 +417,32 @@ class Events:
         await self.operator.call(lambda coordinator: coordinator.restores.confirm())
         while self.bystander.era == era:
             await asyncio.sleep(0.1)
+        if is_orderly and max(history.doubted_at, history.unsettled_at) < history.restored_at:
+            await asyncio.sleep(HEARING_S + 10)
+            for machine in filter(lambda each: each.machine, self.machines):
+                doubts = names(machine.disk.book.log.standing("doubt"))
+                is_cleared = RESTORE + self.bystander.era not in doubts
+                self.world.check(is_cleared, "no needless doubt", f"{machine.name} is in doubt")
+            self.world.tally["restores that needed nobody"] += 1
+
+    async def _all_running(self):
+        """Every machine that the network may know of is running, and has heard from it."""
+        for machine in filter(lambda each: each.has_called, self.machines):
+            machine.is_cut_off = False
+            machine.start()
+        await asyncio.sleep(15)
 
 
 class PolicyEvents(Events):
-    """Policy files are edited, mistyped, dated wrongly, and put back with or without their dates."""
+    """Policy files are edited, mistyped and put back."""
 
     ALWAYS = "start", "edit", "put_back"
-    KINDS = "misdate", "mistype", "accept", "stop", "old_disk", "copied_disk", "lost_book", "cut_off", "wait"
+    KINDS = "mistype", "accept", "stop", "old_disk", "copied_disk", "lost_book", "cut_off", "wait"
 
     async def put_back(self, machine):
-        """Any machine's file, with a new date, its own, or its own in whole seconds."""
-        file = self.random.choice(self.disks).file
-        machine.lift_all_but(denied_by(file.policy))
-        dates = round(now() * 1e9), file.written_at, file.written_at // 10**9 * 10**9
-        machine.place(file.policy, self.random.choice(dates))
-
-    async def misdate(self, machine):
-        machine.toggle(self.random.choice(SENSITIVE), self.random.choice([HOUR_NS, -HOUR_NS]))
+        """Any machine's file, or a draft that no node has read."""
+        draft = policy_denying(self.random.sample(SENSITIVE, self.random.randint(0, 2)))
+        machine.place(self.random.choice([draft, self.random.choice(self.disks).file]))
 
     async def mistype(self, machine):
         machine.mistype_or_mend()
@@ -441,11 +452,10 @@ class PolicyEvents(Events):
             await machine.accept()
 
     async def copied_disk(self, machine):
-        """The files of a disk that its node had looked at, each with a new date."""
+        """The files of a disk that its node had looked at."""
         machine.stop()
-        seen = [disk for disk in self.disks if machine.policies.has_entered(disk.book, disk.file.policy)]
+        seen = [disk for disk in self.disks if machine.policies.has_entered(disk.book, disk.file)]
         machine.disk = self.random.choice([Disk(), *seen])
-        machine.place(machine.disk.file.policy, round(now() * 1e9))
         machine.start()
 
     async def lost_book(self, machine):

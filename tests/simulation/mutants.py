@@ -150,6 +150,9 @@ MUTANTS = {
     "needless-doubt": Mutant(
         "decisions", "no needless doubt", [(Restores, "_has_shown_all", lambda *_: False)]
     ),
+    "old-disks-vouch": Mutant(
+        "decisions", "silent in doubt", [(Restores, "_has_shown_all", lambda *_: True)]
+    ),
     "witnesses-ignored": Mutant("decisions", "silent in doubt", [(_Restored, "is_behind", lambda *_: False)]),
     "rejection-stays-local": Mutant(
         "decisions", "rejection holds", [(Book, "reject", lambda book, *_: book)]
@@ -157,7 +160,7 @@ MUTANTS = {
     "edit-ends-unseen-policies": Mutant(
         "decisions", "denial holds", [(Policies, "_replaced", end_all_policies)]
     ),
-    "any-file-is-an-edit": Mutant("policies", "denial holds", [(policies, "_gives_back", lambda *_: False)]),
+    "any-file-is-an-edit": Mutant("policies", "denial holds", [(policies, "_keeps", lambda *_: True)]),
     "mistake-stays-local": Mutant(
         "policies", "denial holds", [(Policies, "enter_mistake", lambda _, book, *names: book)]
     ),

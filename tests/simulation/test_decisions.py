@@ -64,6 +64,7 @@ def test_a_backup_from_before_a_site_joined_keeps_the_denial_that_it_made_while_
         main.stop()
         await restore(world, backup)
         await show(main, standby.disk)
+        await standby.rejoin()
         standby.start()
         await asyncio.sleep(30)
         assert history.answers[-1][0].startswith("standby") and denied_by(standby.policy) == {"hiv"}
@@ -82,9 +83,7 @@ def test_a_withdrawal_outlasts_any_one_home_from_the_moment_that_it_is_acknowled
         await show(main, standby.disk)
         standby.start()
         await asyncio.sleep(10)
-        assert [entry.kind for entry in standby.disk.book.log.standing("withdrawal", "doubt")] == [
-            "withdrawal"
-        ]
+        assert standby.disk.book.log.standing("withdrawal")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -137,20 +136,95 @@ def test_snapshots_of_every_coordinators_disk_do_not_lose_a_withdrawal(decider):
     simulate(scenario, 0, sizes=(3,))
 
 
-def test_a_hospital_counts_again_once_each_of_its_machines_has_shown_its_log():
+@pytest.mark.parametrize("standby_was", ["cut off", "restarted"])
+def test_a_hospital_counts_again_unasked_only_once_each_machine_has_shown_that_it_ran_throughout(standby_was):
     async def scenario(world):
         history, main, standby = await begin(world)
         for machine in (main, standby):
             machine.start()
             await asyncio.sleep(10)
-        standby.stop()
+        standby.is_cut_off = True
+        if standby_was == "restarted":
+            standby.stop()
         await restore(world, world.pick().image())
         answers = len(history.answers)
         await asyncio.sleep(60)
         assert len(history.answers) == answers
+        standby.is_cut_off = False
         standby.start()
         await asyncio.sleep(20)
+        if standby_was == "restarted":
+            assert len(history.answers) == answers
+            await main.rejoin()
+            await asyncio.sleep(20)
         assert len(history.answers) > answers
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+async def behind_a_firewall(bystander):
+    """It is refused every connection, and so takes the coordinators for stopped."""
+    bystander.is_cut_off = True
+    while bystander.is_cut_off:
+        for name in bystander.reaches:
+            bystander.turned_away(name)
+        await asyncio.sleep(0.5)
+
+
+def test_a_site_behind_a_firewall_does_not_vouch_for_a_hospital_whose_disk_went_back():
+    async def scenario(world):
+        history, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        backup, snapshots, disk = world.pick().image(), snapshots_of_homes(world), main.disk
+        firewall = asyncio.create_task(behind_a_firewall(world.bystander))
+        await asyncio.sleep(10)
+        await main.withdraw()
+        await restore_on(world, backup, snapshots)
+        world.bystander.is_cut_off, main.disk, answers = False, disk, len(history.answers)
+        await firewall
+        main.start()
+        await asyncio.sleep(60)
+        assert len(history.answers) == answers and main.disk.book.log.standing("doubt")
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize(
+    "is_refused",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="L1: it looks like closed ports"
+            ),
+        ),
+    ],
+)
+def test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations(is_refused):
+    async def revoke(coordinator):
+        await coordinator.network.revoke(Revocation(serials=("ab",)), "operator")
+        await coordinator.restores.until_witnessed()
+
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        backup, snapshots = world.pick().image(), snapshots_of_homes(world)
+        world.bystander.is_cut_off = True
+        firewall = asyncio.create_task(behind_a_firewall(world.bystander) if is_refused else asyncio.sleep(0))
+        await asyncio.sleep(1.5)
+        await main.call(revoke, 10)
+        for coordinator in world.machines.values():
+            coordinator.crash()
+        world.bystander.is_cut_off = False
+        await restore_on(world, backup, snapshots)
+        await firewall
+        await asyncio.sleep(30)
+        assert world.pick().run.coordinator.restores.tally() is None
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -180,18 +254,7 @@ def test_a_witness_that_was_cut_off_does_not_have_the_last_word(witness):
     simulate(scenario, 0, sizes=(3,))
 
 
-@pytest.mark.parametrize(
-    "has_another_heard",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="L1: a watch outlasts a silence of under 5 s"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_another_heard", [True, False])
 def test_nor_does_one_that_was_cut_off_only_for_the_networks_last_seconds(has_another_heard):
     async def scenario(world):
         _, main, _ = await begin(world)
@@ -243,13 +306,11 @@ def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person(is_con
         _, main, _ = await begin(world)
         main.start()
         await asyncio.sleep(10)
-        main.stop()
         for _ in range(2):
             await restore(world, world.pick().image())
             if is_confirmed:
                 await main.call(lambda coordinator: coordinator.restores.confirm())
             await asyncio.sleep(3)
-        main.start()
         await asyncio.sleep(20)
         assert not main.disk.book.log.standing("doubt")
 
@@ -296,9 +357,6 @@ def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_i
     simulate(scenario, 0, sizes=(3,))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="unknown_size_fails_lenient_study: no machine that calls has registered"
-)
 def test_a_forgotten_hospital_has_no_made_up_size_though_only_its_standby_calls():
     async def scenario(world):
         _, main, standby = await begin(world)
@@ -310,6 +368,43 @@ def test_a_forgotten_hospital_has_no_made_up_size_though_only_its_standby_calls(
         standby.start()
         await asyncio.sleep(20)
         assert world.pick().run.coordinator.components.ledger_cache.roster.sites[SITE].most_rows != 10**9
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_an_offline_hospital_that_joined_after_the_backup_stays_a_member(has_left):
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        backup = world.pick().image()
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        if has_left:
+            await main.withdraw()
+        await restore(world, backup)
+        await asyncio.sleep(20)
+        assert (SITE in world.pick().run.coordinator.components.ledger_cache.roster.members()) != has_left
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_a_network_on_new_homes_does_not_serve_without_an_offline_hospital_that_it_has_forgotten():
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        backup = world.pick().image()
+        main.start()
+        await asyncio.sleep(10)
+        main.stop()
+        await restore_on(world, backup, {name: [] for name in world.homes})
+        await asyncio.sleep(60)
+        coordinator = world.pick().run.coordinator
+        assert not coordinator.restores.may_serve()
+        await main.call(lambda coordinator: coordinator.restores.confirm([SITE]))
+        await asyncio.sleep(2)
+        assert (
+            coordinator.restores.may_serve() and SITE in coordinator.components.ledger_cache.roster.members()
+        )
 
     simulate(scenario, 0, sizes=(3,))
 

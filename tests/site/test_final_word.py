@@ -19,6 +19,7 @@ from fedeffect.site import operator
 from fedeffect.site.access.policy import ColumnRules
 from fedeffect.site.copies import check_folder, sweep_checks
 from fedeffect.site.decisions import store
+from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.node import SiteNode
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.wire import site_api
@@ -382,6 +383,7 @@ async def test_a_standby_neither_registers_nor_answers_until_it_has_the_lease(si
     await until(lambda: len(site.script.sent("poll")) > 5)
     assert not (site.script.sent("register", "summary", "refuse") or operator.held_studies(site.home.path))
     site.home.policy_file.write_text(ALLOW_ALL)
+    BookStore(site.home).accept_policy()
     vars(site.script).update(is_taken=False, told={"vacant": True})
     await until(lambda: site.script.turn == 2)
     site.script.told = {}

@@ -189,6 +189,18 @@ def test_a_column_that_is_denied_while_the_table_is_out_of_reach_stays_denied(ne
     eventually(lambda: bars_early(home))
 
 
+def test_a_bar_that_site_policy_shows_on_a_stopped_machine_has_reached_the_network(network, tmp_path):
+    image, home = copy_of_home(network, tmp_path / "image"), network.home_of("county")
+    network.kill("county")
+    (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
+    assert "NOT" not in fedeffect("site", "policy", "--home", home).stderr
+    with running("site", image):
+        exchange(image)
+    assert bars_early(image)
+    network.kill(network.names("coordinator")[0])
+    assert "NOT been told" in fedeffect("site", "policy", "--home", home).stderr
+
+
 def state_of_county(network):
     return next(site["state"] for site in network.json("status")["sites"] if site["site"] == "county")
 
@@ -427,6 +439,7 @@ def test_a_restore_does_not_undo_a_rejoining_on_a_machine_that_missed_the_withdr
         network.json("submit", write_study(tmp_path / "s.toml", seed=1), "--wait")
     with running("site", standby):
         exchange(standby)
+    operator.rejoin(network.home_of("county"))  # the standby was off during the restore
     network.json("submit", write_study(tmp_path / "s.toml", seed=2), "--wait")
     with running("site", first):
         exchange(first)
@@ -483,6 +496,8 @@ def test_a_standby_does_not_undo_a_rejoining_when_the_disk_and_the_network_both_
         operator.rejoin(home)
         eventually(lambda: state_of_county(network) == "online")
         go_back_to(network, image)
+    eventually(lambda: state_of_county(network) != "offline")
+    operator.rejoin(home)  # it may not have run throughout
     network.json("submit", write_study(tmp_path / "s.toml"), "--wait")
     with running("site", standby):
         assert after_two_repeats(network, standby) == "online"

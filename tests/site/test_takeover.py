@@ -58,6 +58,31 @@ async def test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_netw
             assert [*Seal(site.home.pin_secret()).opened(entry).columns.never] == barred
 
 
+NO_ROOM_TO_START = """
+import fedeffect.identity.full_disk as full_disk
+full_disk._is_full = lambda home: (home.path / "full").exists()
+"""
+
+
+@pytest.mark.parametrize("place", ["log.ReleaseLog._write", "log.ReleaseLog.__init__"])
+async def test_a_bar_reaches_the_network_from_a_node_that_starts_with_no_room(tmp_path, place):
+    def is_paused():
+        return any(each.name.startswith("mistake/") for each in site.script.log.standing("policy"))
+
+    async with Hospital(tmp_path) as site:
+        site.start()
+        await site.script.ask("s", PROFILE)
+        site.kill()
+        (site.home.path / "full").touch()
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["ward"]')
+        site.start(NO_ROOM_TO_START + FULL_WHILE_TOLD.format(place=place))
+        await until(is_paused)
+        (site.home.path / "full").unlink()
+        await until(lambda: not is_paused())
+        (entry,) = site.script.log.standing("policy")
+        assert Seal(site.home.pin_secret()).opened(entry).columns.never == ("ward",)
+
+
 async def test_a_full_disk_alone_leaves_a_standby_free_to_answer(tmp_path):
     async with Hospital(tmp_path) as site:
         site.start(FULL_WHILE_TOLD.format(place="log.ReleaseLog._write"))

@@ -187,7 +187,7 @@ def revoke(role: Role, name: str, authority: Path, home: Path, reason: str) -> N
 @_operator
 @click.option("--accept-loss", is_flag=True, help="Serve though the sites show that a revocation is missing.")
 def confirm(authority: Path, home: Path, accept_loss: bool) -> None:
-    """After a restore, give the network every revocation that the authority knows, and let it serve."""
+    """After a restore, give the network the authority's revocations and sites, and let it serve."""
     _require_its_own(own := Authority(authority), home)
     with Client(home) as client:
         health: network_api.Health = client.call(routes.COORDINATORS)
@@ -195,10 +195,14 @@ def confirm(authority: Path, home: Path, accept_loss: bool) -> None:
             era=health.era,
             revoked=tuple(sorted(own.revoked())),
             replaced=own.replaced(),
+            sites=own.sites(),
             accepts_loss=accept_loss,
         )
         client.call(routes.CONFIRM, structs.replace(word, signature=own.signature(word.signed)))
-    note("The network has the authority's revocations. `fedeffect status` shows who must run `site rejoin`.")
+    note(
+        "The network has the authority's revocations and sites. `fedeffect status` shows who must run "
+        "`site rejoin`. Studies wait for every site that it lists, so remove any that never joined."
+    )
 
 
 @network.command()

@@ -54,6 +54,8 @@ def policy(home: Path, accept: bool, resume: bool) -> None:
         note(_NOT_TOLD)
     if accept and not operator.accept_policy(home):
         note(_NOT_TOLD)
+    if not (accept or operator.tell_policy(home)):
+        note(_NOT_TOLD)
     in_force = operator.policy_in_force(home)
     click.echo(tomli_w.dumps(msgspec.to_builtins(in_force)), nl=False)
     if in_force != SiteHome(home).policy():

@@ -131,6 +131,12 @@ class Authority:
         )
         return sorted(credentials, key=lambda c: (c.identity.role, c.identity.name, c.expires))
 
+    def sites(self) -> tuple[str, ...]:
+        """The sites that hold a certificate which is not revoked."""
+        revoked = self.revoked()
+        held = (each.identity for each in self.issued() if not is_revoked(each, revoked))
+        return tuple(sorted({each.name for each in held if each.role == "site"}))
+
     def signed_until(self) -> int:
         """No certificate so far is dated later: none of this copy's, and with sound clocks no other's."""
         return int(max([time.time(), *(each.issued for each in self.issued())]))

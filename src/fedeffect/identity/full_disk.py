@@ -15,9 +15,12 @@ PROBE_BYTES = 1 << 20  # by judgement, the least room that is worth starting in
 PROBE_EVERY_S = 1.0
 
 
-def run_despite_full_disk(home: Home, node: Callable[[], None]) -> None:
+def run_despite_full_disk(
+    home: Home, node: Callable[[], None], meanwhile: Callable[[], None] = lambda: None
+) -> None:
     """Run a node, and run it again once there is room if it fails while its disk is full.
 
+    `meanwhile` is called every second while it waits.
     SQLite, Arrow and the system each report a full disk in their own way, so the disk itself is asked.
     """
     while True:
@@ -31,6 +34,7 @@ def run_despite_full_disk(home: Home, node: Callable[[], None]) -> None:
             signal.signal(number, signal.SIG_DFL)  # the failed run's event loop leaves its handlers behind
         log.error("the disk is full; waiting for room", extra={"folder": str(home.data), "error": cause})
         while _is_full(home):
+            meanwhile()
             time.sleep(PROBE_EVERY_S)
 
 

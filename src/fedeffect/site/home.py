@@ -82,6 +82,10 @@ class SiteHome(Home):
         return self.record_folder / "registered.json"
 
     @cached_property
+    def pause_file(self) -> Path:
+        return self.record_folder / "pause.json"
+
+    @cached_property
     def snapshots_folder(self) -> Path:
         return self.data / "snapshots"
 
@@ -144,9 +148,6 @@ class SiteHome(Home):
 
     def policy(self) -> Policy:
         return read_policy(self.policy_file)
-
-    def policy_saved_at(self) -> int:
-        return self.policy_file.stat().st_mtime_ns
 
     def policy_is_fresh(self) -> bool:
         """Whether the policy file has just changed. One being saved reads as empty, and so denies all."""

@@ -20,8 +20,10 @@ from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
+from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Standing
 from fedeffect.site.decisions.membership import Membership
+from fedeffect.site.decisions.pause import Pause
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import RecordLost, SiteHome
@@ -36,7 +38,7 @@ from fedeffect.site.troubles import PASSING_FAULTS, TROUBLE, trouble_of
 from fedeffect.support.checked import Damaged
 from fedeffect.support.logs import log_as_json
 from fedeffect.support.threads import Threads, bound_starts
-from fedeffect.wire import api, site_api
+from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.decisions import NOT_LEASED, Exchange, Exchanged, Size
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
@@ -69,7 +71,19 @@ def serve(path: Path) -> None:
     events = Events()
     if port := home.settings().metrics_port:
         events.serve_metrics(port)
-    run_despite_full_disk(home, lambda: _run_node(home, events))
+    run_despite_full_disk(home, lambda: _run_node(home, events), meanwhile=lambda: _send_pause(home))
+
+
+def _send_pause(home: SiteHome) -> None:
+    """For a node that has no room to start."""
+
+    async def send(body: bytes) -> None:
+        async with Dialler(home) as dialler:
+            await dialler.call(routes.DECISIONS, body)
+
+    if body := Pause(home, BookStore(home)).owed():
+        with suppress(Unreachable, Rejected):
+            asyncio.run(send(body))
 
 
 def _run_node(home: SiteHome, events: Events) -> None:
@@ -142,7 +156,7 @@ class SiteNode:
         self._must_tidy = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
-        self._pause: tuple[Exchange, Envelope] | None = None
+        self._paused_for: Book | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
         self._revisable: dict[str, float] = {}
@@ -214,8 +228,8 @@ class SiteNode:
             self._machine.lost_contact()
             raise
         except PASSING_FAULTS:
-            if self._pause and self._membership.owes_pause():
-                await self._link.send(self._pause[1])
+            if pause := self._membership.pause.owed():
+                await self._dialler.call(routes.DECISIONS, pause)
             if self._disk_full_poll:
                 await self._link.send(self._disk_full_poll)
             raise
@@ -232,9 +246,11 @@ class SiteNode:
 
     async def _prepare_pause(self) -> None:
         """Logs it while there is room."""
-        pause = self._membership.pause
-        if self._pause is None or self._pause[0] != pause:
-            self._pause = pause, await asyncio.to_thread(self._gate.release, pause, self._policy)
+        if self._paused_for is not (agreed := self._membership.agreed):
+            await asyncio.to_thread(
+                self._membership.pause.prepare, agreed, lambda m: self._gate.release(m, self._policy).body
+            )
+            self._paused_for = agreed
 
     async def _exchange(self, exchange: Exchange) -> Exchanged:
         try:

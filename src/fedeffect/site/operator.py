@@ -53,6 +53,7 @@ __all__ = [
     "released_bytes",
     "resume",
     "stands_by",
+    "tell_policy",
     "waiting_to_seal",
     "withdraw",
 ]
@@ -160,6 +161,17 @@ def accept_coordinators(home: Path, committee: Committee, names: Collection[str]
 def policy_in_force(home: Path) -> Policy:
     """As far as this machine knows the log."""
     return BookStore(_site(home)).coming_policy()
+
+
+def tell_policy(home: Path) -> bool:
+    """Returns whether the network has this machine's file. One whose node has never run stays silent."""
+    if not (site := _site(home)).decisions_file.exists():
+        return False
+    with suppress(OSError, sqlite3.OperationalError):  # as on a full disk
+        if not _is_running(site):
+            BookStore(site).enter_policy()
+        return _is_in_step(site)
+    return False
 
 
 def accept_policy(home: Path) -> bool:

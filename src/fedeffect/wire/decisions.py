@@ -17,6 +17,9 @@ from fedeffect.wire.api import Count, Name, Wire
 MAX_ENTRIES = 20_000
 PAGE_BYTES = 256 << 10
 
+GAP_S = 5.0
+"""The longest silence that a site's watch outlasts. It is a judgement: journal/witnessed-restores.md."""
+
 NOT_LEASED = 412
 """The status with which a registration or an answer is refused, if its lease is not the ledger's."""
 
@@ -30,22 +33,25 @@ Kind = Literal[
     "doubt",
     "machine",
     "era",
+    "size",
 ]
+NOTES: tuple[Kind, ...] = "machine", "era", "size"
 """A hospital makes the first four. A `seating` holds the coordinators that it seals its sums to. A `policy`
 with no key, named `rejection/STUDY`, rejects that study for good. One named `mistake/...` says that a machine
 cannot read its policy. A `removal` is an operator's. A `return` only ends other entries: a mistake, once it
 is mended; a removal, as the site registers; or what was ended under an earlier authority.
 A `doubt` says that entries may have been lost. It stands until a rejoining, or, if a restore raised it, until
 the `return` by which the coordinators say that none was.
-The last two are the coordinators' notes of where a log has been, and are kept beside it.
+The `NOTES` are the coordinators' own, and are kept beside the log: where it has been, and a bound on the rows
+that the site has registered.
 A machine cannot read a log with a kind that it does not know, so a new one would lock out older standbys."""
 
 RESTORE = "restore/"
 """The name of a doubt that the coordinators raised begins with this."""
 
 UNWITNESSED = (
-    "the restore may have lost a revocation; unless sites that kept watch show that it has not, the "
-    "operator must run `fedeffect network confirm`"
+    "the restore may have lost a revocation or a site; unless sites that kept watch show that it has not, "
+    "the operator must run `fedeffect network confirm`"
 )
 
 UNCONFIRMED = (
@@ -163,7 +169,7 @@ class Lease(Wire, frozen=True):
 
 
 class Tally(Wire, frozen=True):
-    """How many `decisions` of all hospitals, and `revocations`, the network had at some time in an `era`.
+    """How many `decisions` of all hospitals, `revocations` and `sites` the network had in an `era`.
 
     A node keeps the last one in its memory alone, which no restore of a disk can put back. So it can tell a
     restored network whether the coordinators' homes went back in time too.
@@ -172,6 +178,7 @@ class Tally(Wire, frozen=True):
     era: Annotated[str, Meta(pattern=r"^[^/]{1,64}$")]
     decisions: Count
     revocations: Count
+    sites: Count = 0
 
 
 def place_of(node: str) -> str:
@@ -193,7 +200,8 @@ class Exchange(Wire, frozen=True):
     an earlier run in the same place. A command gives only the `place`. `tally` is the last that it heard.
     `watched` has the `era` or `fork` of an answer, if that was new to the node, and until then it had either
     had news or been turned away by the coordinators, with no silence of over 5 s.
-    It `has_run_on` if this run has had news from coordinators whose disks were known to be current.
+    It `has_run_on` if this run has had news from coordinators whose disks were known to be current, and
+    `running_since` is then the era in which it first had the network's whole log.
     A node repeats the size that it last `registered`, which a restore may have lost.
     """
 
@@ -205,6 +213,7 @@ class Exchange(Wire, frozen=True):
     tally: Tally | None = None
     watched: Annotated[tuple[Name, ...], Meta(max_length=2)] = ()
     has_run_on: bool = False
+    running_since: Annotated[str, Meta(max_length=64)] = ""
     registered: Size | None = None
 
 

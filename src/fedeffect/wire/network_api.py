@@ -89,18 +89,20 @@ class Confirmation(Wire, frozen=True):
     The operator who sends it may be among them, so it needs the `signature` of the members' root.
     It is refused if sites had heard of more revocations, unless it `accepts_loss`.
     For each coordinator that was `replaced`, it gives the Unix time by which the lost machine had enrolled.
+    Unless the network can show that it lists every site, it adds any of the enrolled `sites` that it lacks.
     """
 
     era: Name
     revoked: tuple[Name, ...]
     replaced: dict[Name, Count] = msgspec.field(default_factory=dict)
+    sites: tuple[Name, ...] = ()
     accepts_loss: bool = False
     signature: bytes = b""
 
     @property
     def signed(self) -> bytes:
         return b"fedeffect confirmation\0" + msgspec.msgpack.encode(
-            (self.era, self.revoked, sorted(self.replaced.items()), self.accepts_loss)
+            (self.era, self.revoked, sorted(self.replaced.items()), self.sites, self.accepts_loss)
         )
 
 

@@ -8,20 +8,23 @@ from fedeffect.identity.pki import new_key
 from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal
-from fedeffect.site.decisions.policies import Policies, PolicyFile
+from fedeffect.site.decisions.policies import Policies
 from fedeffect.wire.decisions import PAGE_BYTES, Decision, Exchanged, Lease, Log
 from tests.simulation.decision_scenario import SEAL, SIGNER, denied_by, policy_denying, signer
 
 POLICIES = Policies(SIGNER, SEAL, "main")
 
 
-def entered(book, policy, saved_at, now=None, seal=SEAL):
-    file = PolicyFile(policy, saved_at, max(saved_at, book.arrived_at) if now is None else now)
-    return Policies(SIGNER, seal, "main").enter(book, file, secrets.token_hex(8))
+def entered(book, policy, seal=SEAL):
+    return Policies(SIGNER, seal, "main").enter(book, policy, secrets.token_hex(8))
 
 
-def edited(book, *denied, saved_at=0, seal=SEAL):
-    return entered(book, policy_denying(denied), saved_at or book.arrived_at + 1, seal=seal)
+def edited(book, *denied, seal=SEAL):
+    return entered(book, policy_denying(denied), seal)
+
+
+def accepted(book, *denied):
+    return POLICIES.accept(book, policy_denying(denied), secrets.token_hex(8))
 
 
 def denied_once_caught_up(book, own, *others):
@@ -37,15 +40,14 @@ def test_restrictions_that_two_machines_made_apart_both_hold():
 
 def test_a_standby_keeps_its_stricter_file_but_does_not_undo_a_relaxing():
     standby = edited(Book(), "ward")
-    main = edited(standby)
+    main = accepted(standby)
     assert denied_once_caught_up(main, (), standby) == set()
     assert denied_once_caught_up(standby, ["ward"], main) == {"ward"}
 
 
 def test_a_new_machines_bar_binds_the_others_whatever_its_date():
-    main = edited(edited(Book(), "ward", saved_at=1))
-    for saved_at in (1, 2):
-        assert denied_once_caught_up(main, (), edited(Book(), "ward", saved_at=saved_at)) == {"ward"}
+    main = accepted(edited(Book(), "ward"))
+    assert denied_once_caught_up(main, (), edited(Book(), "ward")) == {"ward"}
 
 
 def test_a_machine_with_a_secret_of_its_own_ends_no_other_policy():
@@ -55,7 +57,7 @@ def test_a_machine_with_a_secret_of_its_own_ends_no_other_policy():
 
 def test_a_policy_with_no_limit_on_the_budget_is_sealed_whole():
     policy = Policy(approval=Approval(budget=float("inf")))
-    (entry,) = entered(Book(), policy, 0).entries
+    (entry,) = entered(Book(), policy).entries
     assert SEAL.opened(entry) == policy
 
 
@@ -84,12 +86,12 @@ def test_a_long_log_travels_in_pages_and_no_part_revives_an_ended_entry():
 
 
 def test_a_policy_file_that_is_put_back_beside_the_present_book_undoes_no_restriction():
-    book = edited(edited(Book(), saved_at=1), "ward", saved_at=2)
+    book = edited(edited(Book()), "ward")
     for _ in range(2):
-        book = edited(book, saved_at=1)
+        book = edited(book)
         assert denied_once_caught_up(book, ()) == {"ward"}
-        book = edited(book, "ward", saved_at=2)
-    assert denied_once_caught_up(edited(book, saved_at=3), ()) == {"ward"}
+        book = edited(book, "ward")
+    assert denied_once_caught_up(edited(book), ()) == {"ward"}
 
 
 def test_a_standby_that_cannot_check_an_earlier_authoritys_rejoining_does_not_withdraw_anew():
@@ -105,9 +107,9 @@ def test_a_standby_that_cannot_check_an_earlier_authoritys_rejoining_does_not_wi
 
 def test_a_file_that_needs_no_cut_is_not_entered_again():
     own = Policy(approval=Approval(budget=4))
-    standby = entered(Book(), own, 2)
-    book = POLICIES.note(entered(Book(), own, 1).learn(SIGNER, standby.entries), own)
-    assert entered(book, own, 1) == book
+    standby = entered(Book(), own)
+    book = POLICIES.note(entered(Book(), own).learn(SIGNER, standby.entries), own)
+    assert entered(book, own) == book
 
 
 def test_a_machine_that_stays_out_does_not_withdraw_because_a_restore_gave_it_the_lease():
@@ -128,8 +130,7 @@ def test_a_standby_that_signs_an_outdated_acceptance_again_does_not_revive_it():
         assert [each.content for each in standing if later.is_hospitals(each)] == [b"five"]
 
 
-def test_a_file_is_put_back_if_it_is_older_than_any_that_was_seen_unless_that_was_dated_ahead():
-    upgraded = edited(edited(Book(), "ward"), "ward", saved_at=3)
-    assert denied_once_caught_up(edited(edited(upgraded, saved_at=1), "hiv", saved_at=2), ()) >= {"ward"}
-    ahead = entered(Book(), policy_denying(["ward"]), 3600, now=1)
-    assert denied_once_caught_up(entered(ahead, policy_denying(()), 2, now=2), ()) == set()
+def test_a_draft_that_no_node_has_read_lifts_no_bar_until_it_is_accepted():
+    book = edited(edited(Book(), "ward"), "hiv")
+    assert denied_once_caught_up(book, ["hiv"]) == {"ward", "hiv"}
+    assert denied_once_caught_up(accepted(book, "hiv"), ["hiv"]) == {"hiv"}

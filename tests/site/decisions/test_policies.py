@@ -143,11 +143,15 @@ def test_nor_does_a_draft_that_has_its_date_though_no_node_has_read_it(machines)
     assert main.answers_after() == {"hiv", "ward"}
 
 
-def test_what_a_hospital_has_never_taken_away_needs_only_an_edit(machines):
+def test_a_first_policy_needs_only_an_edit_and_any_loosening_a_command(machines):
     main, _ = machines
-    for text in (POLICY_TEMPLATE, '[columns]\nany = ["age"]', barring("hiv") + "[approval]\nbudget = 9"):
+    for text in (POLICY_TEMPLATE, '[columns]\nany = ["age"]'):
         main.saves(text)
-        assert main.store.policy() == main.home.policy()
+        assert (first := main.store.policy()) == main.home.policy()
+    main.saves(barring("hiv") + "[approval]\nbudget = 9")
+    assert main.store.policy().is_within(first)
+    main.store.accept_policy()
+    assert main.store.policy() == main.home.policy()
 
 
 def test_a_standby_that_is_started_as_it_was_enrolled_takes_nothing_away(machines):
@@ -197,10 +201,12 @@ def test_a_mended_file_can_be_accepted_before_any_node_has_read_it(machines):
     assert main.answers_after() == {"ward"}
 
 
-def test_a_new_policy_from_a_machine_whose_clock_is_ahead_lifts_a_bar(machines):
+def test_a_draft_with_a_new_date_lifts_no_bar_that_every_earlier_policy_had(machines):
     main, _ = machines
     main.saves(barring("hiv"))
     main.saves(barring(), hours_ahead=1)
+    assert main.answers_after() == {"hiv"}
+    main.store.accept_policy()
     assert main.answers_after() == set()
 
 
@@ -224,6 +230,8 @@ def test_a_machine_lifts_its_own_bar_though_it_was_off_while_the_other_lifted_pa
     standby.answers_after(main)
     for each in machines:
         each.saves(barring())
+    main.answers_after(standby)
+    main.store.accept_policy()
     assert standby.answers_after(main) == main.answers_after(standby) == set()
 
 
@@ -235,6 +243,8 @@ def test_an_edit_lifts_no_bar_that_another_machine_added_while_both_barred_every
     main.saves(barring())
     assert "hiv" in main.answers_after()
     standby.saves(barring("hiv"))
+    standby.answers_after(main)
+    standby.store.accept_policy()
     assert main.answers_after(standby) == {"hiv"}
 
 
@@ -319,6 +329,6 @@ def test_no_earlier_file_lifts_any_restriction_of_the_last():
     draw = random.Random(0)
     for _ in range(200):
         book, files = Book(), [any_policy(draw) for _ in range(3)]
-        for at, file in enumerate([*files, old := draw.choice(files)]):
-            book = entered(book, file, at)
+        for file in [*files, old := draw.choice([*files, any_policy(draw)])]:
+            book = entered(book, file)
         assert POLICIES.in_force(book, old).is_within(files[-1])

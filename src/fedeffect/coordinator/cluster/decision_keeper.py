@@ -120,11 +120,10 @@ class DecisionKeeper:
         return self._had_entries
 
     async def secure(self, *sites: str) -> None:
-        """Returns once a majority of homes have every entry of these sites."""
+        """Returns once a majority of homes have every decision of these sites."""
         era, count = self._secured
-        if era != self._ledger.era or any(
-            site in sites for site, _ in self._ledger_cache.roster.decisions[count:]
-        ):
+        news = (site for site, entry in self._ledger_cache.roster.decisions[count:] if entry.kind != "size")
+        if era != self._ledger.era or any(site in sites for site in news):
             await self._secure_all()
 
     async def _secure(self) -> None:

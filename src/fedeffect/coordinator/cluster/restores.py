@@ -1,13 +1,15 @@
 """What a restored network may rely on. No disk can prove that it is current, so the evidence is from sites.
 
 Each restore puts a doubt in every site's log, and the network serves nobody. A site that has run throughout
-is a *witness*: its tally says how much the network had. Any witness can show a loss, but only one that kept
-watch can show that there was none. Given one, the network serves if no witness had heard of more revocations.
-If none had heard of more decisions, a hospital's doubt ends once each of its machines has shown its log.
+is a *witness*: its tally says how much the network had. Any witness can show a loss. Given one that kept
+watch, the network serves if no witness had heard of more revocations or sites. A hospital's decisions are
+proved whole only by the memory of the machines that could have made them: its doubt ends if each of those
+has run throughout, and no witness had heard of more decisions.
 Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
 
     restored/ERA                    what the backup and the homes held between them
-    restored/ERA/shown/SITE/PLACE   the network has all of that machine's log
+    restored/ERA/shown/SITE/PLACE   that machine has run throughout, and the network has all of its log
+    restored/ERA/shown/SITE/        some other machine of that site has called
     restored/ERA/tally/HASH         what some site had heard before the restore
     restored/ERA/heard              enough sites have called to go by their tallies
     restored/ERA/confirmed/COUNT    the authority has given its revocations, knowing of tallies up to so many
@@ -15,6 +17,7 @@ Whatever is not settled so waits for a person. journal/witnessed-restores.md has
 """
 
 import asyncio
+from collections.abc import Collection
 from typing import NamedTuple
 
 import msgspec
@@ -30,13 +33,13 @@ from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.tasks import SharedRun
 from fedeffect.ledger.timeline import FIRST_ERA
-from fedeffect.wire.decisions import RESTORE, UNWITNESSED, Decision, Exchange, Tally, names
+from fedeffect.wire.decisions import GAP_S, RESTORE, UNWITNESSED, Decision, Exchange, Size, Tally, names
 
 # All are judgements.
 LOOK_S, RETRY_S = 0.5, 0.1
 HEARING_S = 10.0
 """How long a restored network waits for the last sites to call, as one may have heard more than the rest."""
-TELLING_S = 3.0
+TELLING_S = GAP_S + 1
 """How long a revocation's receipt waits for the sites to hear of it."""
 
 EVERY_SITE = "."
@@ -46,6 +49,15 @@ STILL_MISSING = (
     "of it. If there is none, add --accept-loss, check `network members` at once, and revoke again."
 )
 _AGAIN = "/again"
+
+_ANY_ROWS = 10**9
+
+
+def undescribed(size: Size) -> records.SiteMembership:
+    """Stands in for a registration that a restore has lost."""
+    return records.SiteMembership(
+        rows=size.rows, most_rows=size.most_rows, extract_date=None, columns=msgspec.Raw(b"[]")
+    )
 
 
 class _Restored(msgspec.Struct, frozen=True):
@@ -65,10 +77,11 @@ class _Evidence(NamedTuple):
     as_of: object = None
     tallies: tuple[Tally, ...] = ()
     is_whole: bool = False
-    """The revocations are, by all that it has heard so far."""
+    """The revocations and the list of sites are, by all that it has heard so far."""
     is_final: bool = False
     revocations: int = 0
     """The most that any witness had heard of."""
+    lists_every_site: bool = False
 
 
 class Restores:
@@ -108,7 +121,8 @@ class Restores:
     def tally(self) -> Tally | None:
         """None while revocations may be missing, so that the sites keep the tallies that would show it."""
         self.require_settled()
-        tally = Tally(era=self._era, decisions=self._keeper.saved, revocations=len(self._roster.revoked))
+        revocations, sites = len(self._roster.revoked), len(self._roster.machines)
+        tally = Tally(era=self._era, decisions=self._keeper.saved, revocations=revocations, sites=sites)
         return tally if self._restored is None or self._evidence().is_whole else None
 
     def doubts_since(self, enrolled_at: float) -> list[Decision]:
@@ -122,6 +136,10 @@ class Restores:
             return True
         return bool(exchange.node and self._restored and site in self._restored.forgotten)
 
+    def bound_on(self, site: str) -> Size:
+        """The size of a site whose registration is lost."""
+        return Size(rows=0, most_rows=self._roster.most_rows.get(site, _ANY_ROWS))
+
     async def hear(self, site: str, exchange: Exchange) -> None:
         """Notes what an exchange shows, once its entries are in the ledger."""
         news, tally = {}, exchange.tally
@@ -130,7 +148,8 @@ class Restores:
         if self._restored and tally and tally.era != self._era:
             news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
         if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
-            news[self._key(f"shown/{site}/{exchange.place}")] = b""
+            has_run_through = exchange.running_since not in ("", self._era)
+            news[self._key(f"shown/{site}/{exchange.place * has_run_through}")] = b""
         for name in sorted({self._era, self._ledger.fork}.intersection(exchange.watched)):
             news[records.WATCHED + name] = b""
         if exchange.has_run_on and self._ledger_cache.may_be_old():
@@ -141,22 +160,22 @@ class Restores:
         if self._restored and (exchange.watched or site in self._roster.unconfirmed):
             await self._review()
 
-    async def confirm(self, *, accepts_loss: bool = False) -> None:
-        """The ledger has every revocation that the authority knows."""
+    async def confirm(self, enrolled: Collection[str] = (), *, accepts_loss: bool = False) -> None:
+        """The ledger has every revocation that the authority knows, and it has `enrolled` these sites."""
         self.require_settled()
         heard = self._evidence().revocations
         if heard > len(self._roster.revoked) and not accepts_loss:
             raise Denied(409, STILL_MISSING)
+        if self._restored and not self._evidence().lists_every_site:
+            await self._list(enrolled)
         await self._write(self._key(f"confirmed/{heard}"))
 
     async def until_witnessed(self) -> None:
-        """Waits a little, until most sites, or all that are online, have heard of every revocation."""
+        """Waits until every site has heard of every revocation, or has lost its watch."""
         prefix, give_up_at = f"{records.WITNESSES}{self._era}/{len(self._roster.revoked)}/", now() + TELLING_S
         while now() < give_up_at:
-            members, view = self._roster.members(), await self._ledger_cache.sync()
-            unaware = members.keys() - {key.removeprefix(prefix) for key in view.keys(prefix)}
-            is_awaited = any(self._components.presence.is_online(site, now()) for site in unaware)
-            if 2 * len(unaware) < len(members) or not is_awaited:
+            aware = {key.removeprefix(prefix) for key in (await self._ledger_cache.sync()).keys(prefix)}
+            if aware >= self._roster.machines.keys():
                 return
             await asyncio.sleep(RETRY_S)
 
@@ -181,8 +200,14 @@ class Restores:
         decisions = sum(entry.name not in (era, RESTORE + era) for _, entry in roster.decisions)
         await self._doubt(RESTORE + era, {EVERY_SITE, *roster.sites, *roster.logs, *roster.turn_seen_at})
         forgotten = tuple(sorted(roster.machines.keys() - roster.sites.keys()))
+        await self._list(forgotten)
         restored = _Restored(eras, decisions, are_homes_kept and not went_back, forgotten)
         return await self._write(records.RESTORED + era, msgspec.json.encode(restored))
+
+    async def _list(self, sites: Collection[str]) -> None:
+        """Lists those that the ledger has forgotten, so that no study leaves one out in silence."""
+        for site in sorted({*sites} - self._roster.sites.keys()):
+            await self._write(self._roster.next_key(site), records.encode(undescribed(self.bound_on(site))))
 
     async def _doubt(self, name: str, sites: set[str]) -> None:
         doubt = Decision(kind="doubt", name=name, content=b"%d" % self._components.calendar())
@@ -197,10 +222,11 @@ class Restores:
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
             heard = max((each.revocations for each in tallies), default=0)
             confirmed = [int(key.rpartition("/")[2]) for key in view.keys(self._key("confirmed/"))]
-            is_whole = bool(confirmed or self._is_watched()) and heard <= max([revocations, *confirmed])
-            self._read = _Evidence(
-                case, tuple(tallies), is_whole, bool(confirmed) or self._has("heard"), heard
-            )
+            sites = max((each.sites for each in tallies), default=0)
+            lists_every_site = self._is_watched() and sites <= len(self._roster.machines)
+            is_whole = bool(confirmed or lists_every_site) and heard <= max([revocations, *confirmed])
+            is_final = bool(confirmed) or self._has("heard")
+            self._read = _Evidence(case, tuple(tallies), is_whole, is_final, heard, lists_every_site)
         return self._read
 
     async def _review_doubts(self) -> None:
@@ -213,10 +239,9 @@ class Restores:
         doubt, roster = RESTORE + self._era, self._roster
         ending = Decision(kind="return", name=f"return/{self._era}", ends=(doubt,))
         if self._restored.may_be_whole and not any(map(self._restored.is_behind, self._evidence().tallies)):
-            await self._keeper.enter(EVERY_SITE, [ending])
             doubted = sorted(roster.unconfirmed) if is_heard else []
-            cleared, endings = filter(self._has_shown_all, doubted), self._endings()
-            await self._keeper.enter_all(SiteDecision(site, each) for site in cleared for each in endings)
+            cleared = filter(self._has_shown_all, doubted)
+            await self._keeper.enter_all(SiteDecision(site, ending) for site in cleared)
         else:
             cleared_before = {site for site, held in roster.logs.items() if ending.id in held.entries}
             await self._doubt(doubt + _AGAIN, cleared_before)
@@ -230,12 +255,6 @@ class Restores:
             return False
         await self._write(self._key("heard"))
         return True
-
-    def _endings(self) -> list[Decision]:
-        """One for each restore so far that lost nothing. A machine may have been off through several."""
-        notes = self._roster.log(EVERY_SITE)
-        doubted = names(notes.standing("doubt"))
-        return [each for each in notes.standing("return") if each.ends[0] + _AGAIN not in doubted]
 
     def _is_watched(self) -> bool:
         return self._ledger_cache.view.get(records.WATCHED + self._era) is not None

@@ -2,10 +2,8 @@
 
 from collections.abc import Callable
 
-import msgspec
-
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
-from fedeffect.coordinator.cluster.restores import EVERY_SITE, Restores
+from fedeffect.coordinator.cluster.restores import EVERY_SITE, Restores, undescribed
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -16,6 +14,7 @@ from fedeffect.wire import api
 from fedeffect.wire.decisions import (
     MAX_ENTRIES,
     NOT_LEASED,
+    NOTES,
     Decision,
     Exchange,
     Exchanged,
@@ -29,19 +28,11 @@ from fedeffect.wire.decisions import (
 
 FENCES_AT_ONCE = 8  # a judgement
 
-_ANY_SIZE = Size(rows=0, most_rows=10**9)
-
-
-def _undescribed(size: Size) -> records.SiteMembership:
-    return records.SiteMembership(
-        rows=size.rows, most_rows=size.most_rows, extract_date=None, columns=msgspec.Raw(b"[]")
-    )
-
 
 def _gives_way(held: records.SiteMembership, size: Size) -> bool:
     """A hospital's machines may have registered different tables, and the largest counts."""
     before = Size(rows=held.rows, most_rows=held.most_rows)
-    return held == _undescribed(before) and (before == _ANY_SIZE or before.rows < size.rows)
+    return held == undescribed(before) and before.rows < size.rows
 
 
 class DecisionService:
@@ -54,8 +45,8 @@ class DecisionService:
 
     async def exchange(self, site: str, exchange: Exchange, enrolled_at: float = 0.0) -> Exchanged:
         await self._catch_up()
-        if any(entry.kind in ("machine", "era") for entry in exchange.entries):
-            raise Denied(400, "Only coordinators make entries of the kinds `machine` and `era`.")
+        if any(entry.kind in NOTES for entry in exchange.entries):
+            raise Denied(400, f"Only coordinators make entries of the kinds {', '.join(NOTES)}.")
         held = {*self._roster.log(site).entries, *self._roster.machines.get(site, ())}
         if len(held | {entry.id for entry in exchange.entries}) > MAX_ENTRIES:
             raise Denied(413, f"The log of {site} has its limit of {MAX_ENTRIES:,} decisions.")
@@ -65,7 +56,7 @@ class DecisionService:
         await self._keeper.enter(site, exchange.entries)
         await self._restores.hear(site, exchange)
         if site in self._roster.unconfirmed and self._restores.had_joined(site, exchange):
-            await self._keep_listed(site, exchange.registered or _ANY_SIZE)
+            await self._keep_listed(site, exchange.registered or self._restores.bound_on(site))
         if self._may_take_over(site, exchange):
             key = records.turn_key(site, self._roster.lease(site).turn + 1)
             await self._components.ledger.create(key, exchange.node.encode())
@@ -125,6 +116,13 @@ class DecisionService:
             await self._append(site, "return", names(removals))
         return True
 
+    async def note_size(self, site: str, most_rows: int) -> None:
+        """Rounded up to two figures, so that a growing table seldom needs another note."""
+        if most_rows > self._roster.most_rows.get(site, -1):
+            step = 10 ** max(len(str(most_rows)) - 2, 0)
+            bound = -(-most_rows // step) * step
+            await self._keeper.enter(site, [Decision(kind="size", name="size", number=bound)])
+
     def check_lease(self, site: str, lease: str | None) -> None:
         self._restores.require_settled()
         if self._roster.log(site).standing("doubt"):
@@ -143,8 +141,8 @@ class DecisionService:
 
     async def _keep_listed(self, site: str, size: Size) -> None:
         """Stands in for a registration that a restore has lost, while a doubt bars the next."""
-        held, member = self._roster.sites.get(site), _undescribed(size)
-        if held is None or (size != _ANY_SIZE and _gives_way(held, size)):
+        held, member = self._roster.sites.get(site), undescribed(size)
+        if held is None or _gives_way(held, size):
             await self._components.ledger.create(self._roster.next_key(site), records.encode(member))
             await self._ledger_cache.sync()
 

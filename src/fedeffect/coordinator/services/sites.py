@@ -87,6 +87,7 @@ class SiteService:
             raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
         if not await self.decisions.admit(site, registration.protocol, lease):
             return site_api.Registered(withdrawn=True, entry=roster.entry(site))
+        await self.decisions.note_size(site, member.most_rows or member.rows)
         while member != roster.sites.get(site):  # another may win the race for the key
             key = roster.next_key(site)
             roster.apply(key, await self._components.ledger.create(key, records.encode(member)))

@@ -150,6 +150,8 @@ class Roster:
         """The places from which each site has ever exchanged its log."""
         self.eras: dict[str, int] = {}
         """Those that a restore began, each with a higher number than any before it."""
+        self.most_rows: dict[str, int] = {}
+        """For each site that has registered, a bound on its rows that outlasts a restore."""
         self.turn_seen_at: dict[str, float] = {}
         self.withdrawn: set[str] = set()
         """The sites that have registered, and have a withdrawal or a removal that stands."""
@@ -197,6 +199,8 @@ class Roster:
             self.machines.setdefault(site, set()).add(entry.name)
         elif entry.kind == "era":
             self.eras[entry.name] = max(entry.number, self.eras.get(entry.name, 0))
+        elif entry.kind == "size":
+            self.most_rows[site] = max(entry.number, self.most_rows.get(site, 0))
         else:
             self._extend_log(site, entry)
 

@@ -250,7 +250,7 @@ class Handlers:
     async def _confirm(self, call: Call) -> None:
         await self._record.take(word := await call.body(network_api.Confirmation))
         await self._book.shut_out(word.replaced)
-        await self._restores.confirm(accepts_loss=word.accepts_loss)
+        await self._restores.confirm(word.sites, accepts_loss=word.accepts_loss)
 
     async def _renew(self, call: Call) -> web.Response:
         renewed = await self._renewer.renew(call.certificate)

@@ -23,8 +23,6 @@ class Book:
     """The fingerprint of the policy file, as it was when last entered."""
     place: str = ""
     """Where it was entered."""
-    arrived_at: int = 0
-    """When that file had got there."""
     applied: tuple[str, ...] = ()
     """The names of the policies that were entered there, and of any mistake that its file has."""
     answering: str = ""

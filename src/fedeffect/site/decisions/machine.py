@@ -29,6 +29,7 @@ class Machine:
         self._starts: dict[str, bool] = {}
         """The network's era and fork, and whether it watched each begin."""
         self._owes_watch = self._has_run_on = False
+        self._first_era = ""
         self.lease: Lease | None = None
         self.registered: Size | None = None
         self.terms = 0
@@ -65,6 +66,7 @@ class Machine:
             tally=self._tally,
             watched=tuple(name for name, is_watched in self._starts.items() if is_watched),
             has_run_on=self._has_run_on,
+            running_since=self._first_era if self._has_run_on else "",
             registered=None if book.is_withdrawn else self.registered,
         )
 
@@ -86,6 +88,7 @@ class Machine:
             self.lease = reply.lease
             self._turn = reply.era, reply.lease.turn
             self._was_away, self.has_been_in_step = False, True
+            self._first_era = self._first_era or reply.era
         else:
             self.lease = None
 
@@ -120,11 +123,11 @@ class Machine:
     def _witness(self, tally: Tally | None) -> None:
         """One coordinator may be behind another."""
         if tally and self._tally and tally.era == self._tally.era:
-            decisions, revocations = self._tally.decisions, self._tally.revocations
             tally = Tally(
                 era=tally.era,
-                decisions=max(decisions, tally.decisions),
-                revocations=max(revocations, tally.revocations),
+                decisions=max(self._tally.decisions, tally.decisions),
+                revocations=max(self._tally.revocations, tally.revocations),
+                sites=max(self._tally.sites, tally.sites),
             )
         self._tally = tally or self._tally
 

@@ -12,6 +12,7 @@ from fedeffect.identity.home import write_file
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.machine import Machine, Standing
+from fedeffect.site.decisions.pause import Pause
 from fedeffect.site.decisions.policies import NARROWED
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events
@@ -45,10 +46,10 @@ class Membership:
         self._home, self._events, self._send, self._changed = home, events, send, changed
         self._turn = asyncio.Lock()
         self._book = self.store.read()
-        self._agreed = Book()
+        self.agreed = Book()
+        """The last book that the network had whole."""
         self._has_claimed = False
-        self.pause = self._new_pause()
-        """Stops every machine, if this one has no room to record a restriction."""
+        self.pause = Pause(home, self.store)
         self._compared: Book | None = None
         self._policies: tuple[Policy, Policy] | None = None
         with suppress(OSError, msgspec.DecodeError):
@@ -64,12 +65,6 @@ class Membership:
     def standing(self) -> Standing:
         """As of the last `agree`, and of what the machine has heard since."""
         return self.machine.standing(self._book, time.time())
-
-    def owes_pause(self) -> bool:
-        return self.store.is_stricter_than(self._agreed)
-
-    def _new_pause(self) -> Exchange:
-        return Exchange(entries=(self.store.mistake(),))
 
     def lease_for(self, policy: Policy) -> str | None:
         """The lease under which to send what this policy allows, or None if nothing may be sent."""
@@ -92,15 +87,14 @@ class Membership:
             self.machine.lost_contact()
             self._changed()
             await reconcile(self.store, self.machine, self._send)
-            if self.pause.entries[0].id in self.store.read().log.entries:
-                self.pause, self._has_claimed = self._new_pause(), False
-            if not self._has_claimed:  # only once, or two clones would end each other's for ever
+            # Only once for each, or two clones would end each other's for ever.
+            if not self._has_claimed or self.pause.was_sent(self.store.read()):
                 await asyncio.to_thread(self.store.claim_mistakes)
                 self._has_claimed = True
             self._book = self.store.read()
             self._home.exchange_begun_file.unlink(missing_ok=True)
         if self.machine.lease and self.machine.lease.log == self._book.log.digest:
-            self._agreed = self._book
+            self.agreed = self._book
         with suppress(PolicyError):
             if self._compared != (book := self._book):
                 await asyncio.to_thread(self._compare_policies)

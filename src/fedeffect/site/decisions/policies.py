@@ -1,9 +1,9 @@
 """Which policy is in force, and what a change to a machine's `policy.toml` does to the log.
 
 In force is what the file and every standing policy all allow. Each change to the file is a new entry, which
-may end only that machine's own. Nothing tells an edit from an old file that was put back, so no file gives
-back what the hospital once allowed and then took away: a person must accept it. journal/policy-in-force.md
-has the reasons.
+may end only that machine's own, and only those that it is as strict as. Nothing tells an edit from an old
+file or a draft that was copied in, so no file lifts a restriction: a person must accept it.
+journal/policy-in-force.md has the reasons.
 """
 
 from collections.abc import Iterable
@@ -27,15 +27,6 @@ _AS_ENROLLED = msgspec.toml.decode(POLICY_TEMPLATE, type=Policy)
 
 
 @dataclass(frozen=True)
-class PolicyFile:
-    policy: Policy
-    written_at: int
-    """Its time of modification, which a copy may bring along."""
-    arrived_at: int
-    """Its time of change, which only the file system sets."""
-
-
-@dataclass(frozen=True)
 class Policies:
     signer: Signer
     seal: Seal
@@ -49,17 +40,17 @@ class Policies:
         """The file that enrolling wrote is nobody's decision, so it needs no entry."""
         return book.policy == self.seal.fingerprint(own) if book.policy else shared(own) == _AS_ENROLLED
 
-    def enter(self, book: Book, file: PolicyFile, nonce: str) -> Book:
-        shares_entry = book.place != self.place and self._is_shown(book, file.policy)
+    def enter(self, book: Book, own: Policy, nonce: str) -> Book:
+        shares_entry = book.place != self.place and self._is_shown(book, own)
         book = self._here(book)
         if mended := _own_mistakes(book):
             book = self._add(book, Decision(kind="return", name=f"mended/{nonce}", ends=mended))
         if book.in_force and book.in_force[0] != self.seal.key:
             before = msgspec.msgpack.decode(book.in_force[1], type=Policy)
             book = replace(self._add(book, self._entry(before, f"kept-{nonce}")), in_force=None)
-        if not self.has_entered(book, file.policy) or (book.policy and shares_entry):
-            return self._enter(book, file, nonce, self._replaced(book, file))
-        return book if book.arrived_at == file.arrived_at else replace(book, arrived_at=file.arrived_at)
+        if not self.has_entered(book, own) or (book.policy and shares_entry):
+            return self._enter(book, own, nonce, self._replaced(book, own))
+        return book
 
     def enter_mistake(self, book: Book, nonce: str) -> Book:
         """A file that cannot be read may hold any restriction."""
@@ -81,11 +72,11 @@ class Policies:
         ends = _mistakes(book)
         return self._add(book, Decision(kind="return", name=f"mended/{nonce}", ends=ends)) if ends else book
 
-    def accept(self, book: Book, file: PolicyFile, nonce: str) -> Book:
+    def accept(self, book: Book, own: Policy, nonce: str) -> Book:
         """A person says that this file is the hospital's whole policy."""
-        _require_no_mistake(book := self.enter(book, file, nonce))
+        _require_no_mistake(book := self.enter(book, own, nonce))
         standing = self._opened(book.log.standing("policy"))
-        return self._enter(book, file, f"accepted-{nonce}", tuple(sorted(dict(standing))))
+        return self._enter(book, own, f"accepted-{nonce}", tuple(sorted(dict(standing))))
 
     def note(self, book: Book, own: Policy) -> Book:
         """Keeps the policy in force where a new secret can read it."""
@@ -108,23 +99,16 @@ class Policies:
             return book
         return replace(book, place=self.place, applied=())
 
-    def _replaced(self, book: Book, file: PolicyFile) -> tuple[str, ...]:
-        """This machine's policies, but for those that the file may loosen just by being an old one."""
-        earlier = {policy for _, policy in self._opened(book.log.entries.values())}
-        if file.written_at < book.arrived_at:
-            earlier.add(file.policy)  # though no node has read it
+    def _replaced(self, book: Book, own: Policy) -> tuple[str, ...]:
+        """This machine's policies whose restrictions the file all has."""
         standing = self._opened(book.log.standing("policy"))
-        kept = {
-            name for name, policy in standing if any(_gives_back(file.policy, old, policy) for old in earlier)
-        }
-        return tuple(sorted({name for name, _ in standing if name in book.applied} - kept))
+        return tuple(sorted({name for name, old in standing if name in book.applied and _keeps(own, old)}))
 
-    def _enter(self, book: Book, file: PolicyFile, nonce: str, ends: tuple[str, ...]) -> Book:
-        book = self._add(book, entry := self._entry(file.policy, nonce, ends))
-        own = names(each for each in book.log.standing("policy") if each.name in (*book.applied, entry.name))
-        fingerprint = self.seal.fingerprint(file.policy)
-        book = replace(book, place=self.place, policy=fingerprint, applied=own, arrived_at=file.arrived_at)
-        return self.note(book, file.policy)
+    def _enter(self, book: Book, own: Policy, nonce: str, ends: tuple[str, ...]) -> Book:
+        book = self._add(book, entry := self._entry(own, nonce, ends))
+        applied = names(e for e in book.log.standing("policy") if e.name in (*book.applied, entry.name))
+        book = replace(book, place=self.place, policy=self.seal.fingerprint(own), applied=applied)
+        return self.note(book, own)
 
     def _opened(self, entries: Iterable[Decision]) -> list[tuple[str, Policy]]:
         own = (entry for entry in entries if entry.key == self.seal.key)
@@ -140,10 +124,9 @@ class Policies:
         return book.learn(self.signer, [self.signer.signed(numbered)])
 
 
-def _gives_back(file: Policy, earlier: Policy, policy: Policy) -> bool:
-    """Whether the policy has a restriction that both others lack. A bar counts though no list needs it."""
-    bars = {*policy.columns.never} - {*file.columns.never, *earlier.columns.never, IDENTIFIER}
-    return bool(bars) or not file.within(earlier).is_within(policy)
+def _keeps(new: Policy, old: Policy) -> bool:
+    """Whether the new policy has every restriction of the old. A bar counts though no list needs it."""
+    return new.is_within(old) and {*old.columns.never} <= {*new.columns.never, IDENTIFIER}
 
 
 def _mistakes(book: Book) -> tuple[str, ...]:

@@ -18,11 +18,11 @@ from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.decisions import earlier
 from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
-from fedeffect.site.decisions.policies import Policies, PolicyFile
+from fedeffect.site.decisions.policies import Policies
 from fedeffect.site.home import SAVING_S, SiteHome
 from fedeffect.wire.decisions import Decision, Exchanged
 
-_COPYING_S = 0.05  # by judgement, longer than a copy takes to get its date once it is written
+_COPYING_S = 0.05  # by judgement, longer than it takes to write a policy file
 
 
 def _decoded(content: bytes) -> Book:
@@ -61,8 +61,6 @@ class BookStore:
                 book = _decoded(content)
             except (msgspec.DecodeError, UnicodeDecodeError):
                 book = Book((Decision(kind="doubt", name=f"damage/{secrets.token_hex(8)}"),))
-            if book.policy and not book.arrived_at:  # release 0.5.0 noted none, but wrote this afterwards
-                book = dataclasses.replace(book, arrived_at=self._home.decisions_file.stat().st_mtime_ns)
             last = self._last = content, book
         return last[1]
 
@@ -108,18 +106,16 @@ class BookStore:
         return self._change(self._with_file)
 
     def accept_policy(self) -> None:
-        self._change(lambda book: self._policies.accept(book, self._policy_file(), secrets.token_hex(8)))
+        self._change(lambda book: self._policies.accept(book, self._home.policy(), secrets.token_hex(8)))
 
     def mistake(self) -> Decision:
         """One that is not entered here."""
         return self._policies.mistake(secrets.token_hex(8))
 
-    def is_stricter_than(self, book: Book) -> bool:
-        """Whether the file may have a restriction that this book lacks."""
-        if not book.in_force:
-            return False
-        file, in_force = self._readable_file(), msgspec.msgpack.decode(book.in_force[1], type=Policy)
-        return not (file and in_force.is_within(file.policy))
+    def is_stricter_than(self, policy: Policy) -> bool:
+        """Whether the file may have a restriction that this policy lacks."""
+        file = self._readable_file()
+        return not (file and policy.is_within(file))
 
     def claim_mistakes(self) -> None:
         self._change(lambda book: self._policies.claim_mistakes(book))
@@ -157,17 +153,13 @@ class BookStore:
         later = self._policies.enter(book, file, nonce) if file else self._policies.enter_mistake(book, nonce)
         if later is book:
             return book
-        time.sleep(_COPYING_S if file and file.policy != Policy() else SAVING_S)
+        time.sleep(_COPYING_S if file and file != Policy() else SAVING_S)
         return later if file == self._readable_file() else book
 
-    def _readable_file(self) -> PolicyFile | None:
+    def _readable_file(self) -> Policy | None:
         with suppress(PolicyError, FileNotFoundError):
-            return self._policy_file()
+            return self._home.policy()
         return None
-
-    def _policy_file(self) -> PolicyFile:
-        policy, state = self._home.policy(), self._home.policy_file.stat()
-        return PolicyFile(policy, state.st_mtime_ns, state.st_ctime_ns)
 
     @property
     def _policies(self) -> Policies:

@@ -7,8 +7,7 @@ that the rest are no majority. Silence shows nothing, since the machine may be t
 import math
 from collections.abc import Collection
 
-GAP_S = 5.0
-"""The longest silence that a watch outlasts. It is a judgement: journal/witnessed-restores.md."""
+from fedeffect.wire.decisions import GAP_S
 
 
 class Watch:
