@@ -16,12 +16,13 @@ from benchmarks.accuracy import markdown, real, sensitivity
 from benchmarks.accuracy.cases import CASES, Check
 from benchmarks.accuracy.draws import Job, Kind, Store, run, share
 from benchmarks.accuracy.figures import Figure
+from benchmarks.accuracy.plasmode import comparison as plasmode
 from benchmarks.accuracy.records import Fit, Peers, Product
 from benchmarks.accuracy.trial import ORDINARY, WORLDS, Trial
 
 REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
 DEFAULT_CASES = tuple(case for case in CASES if not case.startswith("unseen"))
-SINGLE_RUNS = [*REAL_CASES, "doubleml"]
+SINGLE_RUNS = [*REAL_CASES, "plasmode", "doubleml"]
 KINDS: dict[str, Kind] = {"product": Product, "pooled": Fit, "peers": Peers}
 _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 
@@ -67,8 +68,8 @@ def main(
     """Run the named cases, or all, and save STORE/figures.json and .md. Exits with 1 on a miss."""
     if shard and shard[0] >= shard[1]:
         raise click.BadParameter("I counts from 0, so it must be less than N.", param_hint="--shard")
-    if data is None and REAL_CASES.keys() & cases:
-        raise click.UsageError("real and ihdp need --data, the folder of the public data sets.")
+    if data is None and {*REAL_CASES, "plasmode"} & {*cases}:
+        raise click.UsageError("real, ihdp and plasmode need --data, the folder of the public data sets.")
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
     records = Store(store)
     plan = [
@@ -99,6 +100,9 @@ def main(
     for case, measure in REAL_CASES.items():
         if data and (case in cases or not (cases or only)):
             figures.extend(measure(data))
+    if data and ("plasmode" in cases or not (cases or only)):
+        seeds = range(first_seed, first_seed + (draws or plasmode.DRAWS))
+        figures.extend(plasmode.figures(data, seeds, workers))
     if "doubleml" in cases or not (cases or only):
         figures.extend(sensitivity.agreement())
     _report(figures, store, {"scale": scale, "first_seed": first_seed, "held_out": held_out})

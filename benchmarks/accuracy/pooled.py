@@ -4,6 +4,9 @@ It is cross-fitted AIPW. Each model is a ridge regression on the covariates and 
 trees on what that leaves, for as long as they help on rows held out.
 """
 
+from collections.abc import Mapping, Sequence
+from typing import Any
+
 import lightgbm
 import numpy as np
 import pyarrow as pa
@@ -28,21 +31,38 @@ def measure(trial: Trial) -> Fit:
     study = trial.study
     tables = trial.cohorts()
     table = pa.concat_tables(tables)
-    site = np.repeat(np.eye(len(tables)), [len(each) for each in tables], axis=0)
-    columns = [_normal_scores(column) for name in study["covariates"] for column in numbers(table[name])]
-    terms = SimpleImputer(add_indicator=True).fit_transform(np.column_stack([site, *columns]))
-    arm = table[study["treatment"]].to_numpy().astype(float)
-    outcome = table[study["outcome"]].to_numpy().astype(float)
+    sites = np.repeat(np.arange(len(tables)), [len(each) for each in tables])
+    arm, outcome = (table[study[role]].to_numpy().astype(float) for role in ("treatment", "outcome"))
+    return aipw(terms_of(table, study["covariates"], sites), arm, outcome, study)
+
+
+def terms_of(table: pa.Table, covariates: Sequence[str], sites: NDArray[np.int64]) -> Floats:
+    """Each site's indicator, the covariates' normal scores or flags, and a flag for each one's blanks."""
+    columns = [_normal_scores(column) for name in covariates for column in numbers(table[name])]
+    indicators = np.eye(sites.max() + 1)[sites]
+    return SimpleImputer(add_indicator=True).fit_transform(np.column_stack([indicators, *columns]))
+
+
+def aipw(
+    terms: Floats, arm: Floats, outcome: Floats, study: Mapping[str, Any], *, shuffled: bool = False
+) -> Fit:
+    """The effect in everyone, or in the treated. A real table's rows are in some order, so are `shuffled`."""
+    of_treated = study.get("estimand") == "att"
+    members = arm if of_treated else np.ones(len(arm))
     scores = np.empty(len(arm))
     for seen, held in StratifiedKFold(FOLDS, shuffle=True, random_state=0).split(terms, arm):
+        if shuffled:
+            np.random.default_rng(0).shuffle(seen)
         (chance,) = _predicted(terms[seen], arm[seen], True, [terms[held]])
         chance = chance.clip(LEAST_CHANCE, 1 - LEAST_CHANCE)
         by_arm = [np.column_stack([terms[held], np.full(len(held), given)]) for given in (0, 1)]
         observed = np.column_stack([terms[seen], arm[seen]])
         control, treated = _predicted(observed, outcome[seen], study["outcome_type"] == "binary", by_arm)
         residual = outcome[held] - np.where(arm[held], treated, control)
-        scores[held] = treated - control + residual / (chance - 1 + arm[held])
-    return Fit(float(scores.mean()), float(scores.std() / np.sqrt(len(scores))))
+        tilt = chance if of_treated else 1.0
+        scores[held] = members[held] * (treated - control) + tilt * residual / (chance - 1 + arm[held])
+    estimate = scores.sum() / members.sum()
+    return Fit(float(estimate), float(np.linalg.norm(scores - members * estimate) / members.sum()))
 
 
 def _normal_scores(column: NDArray[np.float32]) -> NDArray[np.floating]:
