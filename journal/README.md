@@ -82,6 +82,9 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [large-omop-studies](large-omop-studies.md) | Why did common outcomes seem to cover too seldom in large OMOP studies? |
 | [swapped-omop-sites](swapped-omop-sites.md) | How is an OMOP site with swapped arms found? |
 | [wide-studies](wide-studies.md) | How wide a flat study fits in a site's memory? |
+| [table-one-weights](table-one-weights.md) | Why did Table 1 and the balance of histories misstate the weighted arms? |
+| [a-week-of-a-year](a-week-of-a-year.md) | What can be said of a hospital that sees little of the horizon? |
+| [allowances-that-fade](allowances-that-fade.md) | How do the allowances for barred patients and cut values avoid switching on by chance? |
 
 ## Sites
 

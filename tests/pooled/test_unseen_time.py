@@ -128,5 +128,7 @@ def test_noise_that_looks_like_unseen_time_moves_no_risk_that_is_nearly_certain(
     risks = TwoArms(0.9997 * both, 20_000 * both, np.diag(1e-7 * both), 5e-8 * both, 100.0, 100 * both)
     unseen = Noisy(np.array([-2.0, 15.0]), 40 * both, [])
     lateness = Noisy(np.array([[1.0, 560.0], [11.0, 100.0]]), np.full((2, 2), 36.0), [])
-    moved = with_borrowed_course(risks, risks, unseen, lateness)
+    moved = with_borrowed_course(
+        risks, risks, unseen, lateness, Noisy(np.zeros((4, 2)), np.ones((4, 2)), []), 9 * both
+    )
     assert np.ptp(moved.values) < 3 * moved.standard_error()

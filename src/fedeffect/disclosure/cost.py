@@ -254,6 +254,7 @@ class _Reading:
             means
             + self._told(f"effects {name}", self._plan.rows_each, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
+            + self._told(f"uncarried {name}", self._plan.rows_each, sealed.MEMBERS) * 2
             + self._told(f"leaving {name}", weight, sealed.DENOMINATORS)
             + self._told(f"intervals {name}", weight[:, None], sealed.EXPOSED) * intervals * _HALF
         )

@@ -96,6 +96,11 @@ def expit(x: ArrayLike) -> Floats:
     return 1 / (1 + exp(-floats(x)))
 
 
+def ramp(x: ArrayLike, low: ArrayLike, high: ArrayLike) -> Floats:
+    """0 up to `low`, and then in a line to 1 at `high`."""
+    return np.clip((floats(x) - floats(low)) / (floats(high) - floats(low)), 0.0, 1.0)
+
+
 def logit(p: ArrayLike) -> Floats:
     return log(p) - log(1 - floats(p))
 

@@ -5,6 +5,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from fedeffect.exact.monotone import rising_to_last
 from tests.estimation.pipeline.wards import run, wards
 
 
@@ -23,3 +24,8 @@ def test_a_level_risk_has_a_curve_that_never_falls_and_ends_at_the_arms_risk():
         )
     for point in curve:
         assert point.difference.estimate == pytest.approx(point.treated.estimate - point.control.estimate)
+
+
+def test_an_imprecise_last_value_does_not_drag_precise_earlier_ones_down():
+    fitted = rising_to_last(np.array([0.1, 0.21, 0.19, 0.05]), np.array([1e-6, 1e-6, 3e-6, 1e-2]))
+    assert fitted == pytest.approx([0.1, 0.205, 0.205, 0.205], abs=1e-3)

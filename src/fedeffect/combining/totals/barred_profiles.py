@@ -6,7 +6,8 @@ from dataclasses import replace
 import numpy as np
 
 from fedeffect.combining.totals.effect_function import EffectFunction, Regression
-from fedeffect.combining.totals.reading import MOST_WITHOUT_CHOICE, Reading, furthest_mean
+from fedeffect.combining.totals.positivity import MOST_WITHOUT_CHOICE
+from fedeffect.combining.totals.reading import Reading, furthest_mean
 from fedeffect.exact.maths import Floats, total
 
 _SURE = 2.0  # standard deviations of the noise
@@ -16,14 +17,14 @@ def beyond_usual_allowance(reading: Reading, scores: Regression, places: list[in
     """How much more than the headline each profile must allow, or how much less, given its features."""
     part = reading.totals.part("unlikely")
     assert part is not None
-    is_barred = reading.barred_bands & (part.values[..., 0] > _SURE * np.sqrt(part.variances[..., 0]))
-    if not is_barred.any():
+    barred = reading.barred_bands * (part.values[..., 0] > _SURE * np.sqrt(part.variances[..., 0]))
+    if not barred.any():
         return np.zeros(len(values))
-    sums = total(part.values[is_barred], 0)
-    noise = math.sqrt(total(part.variances[is_barred][:, 0]))
+    sums = total(total(part.values * barred[..., None], 0), 0)
+    noise = math.sqrt(total((part.variances[..., 0] * barred * barred).ravel()))
     usual = min(float(sums[0] / scores.scales[0] / scores.rows), 1.0)
-    barred = replace(scores, pull=sums, pull_noise=noise, score_variance=usual, spread=1.0)
-    shares = np.clip(EffectFunction.fit(barred.of(places)).cautious.at(values), 0.0, 1.0)
+    of_barred = replace(scores, pull=sums, pull_noise=noise, score_variance=usual, spread=1.0)
+    shares = np.clip(EffectFunction.fit(of_barred.of(places)).cautious.at(values), 0.0, 1.0)
 
     measure = reading.totals.plan.headline
     in_headline = min(reading.extrapolated(measure), usual * furthest_mean(measure))

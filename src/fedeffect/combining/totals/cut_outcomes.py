@@ -14,16 +14,19 @@ from fedeffect.combining.estimate.types import OutcomeBounds
 from fedeffect.combining.totals.counts import least_shown
 from fedeffect.disclosure.counts import least_sure
 from fedeffect.exact.linalg import dot
-from fedeffect.exact.maths import Z_95, Floats, total
+from fedeffect.exact.maths import Z_95, Floats, log, ramp, total
 from fedeffect.messages.cohort.distances import FAR_EDGES, FAR_STEP
 from fedeffect.messages.cohort.encoding import Outcome
 from fedeffect.messages.protocol import SMALLEST_CELL
 
 _TO_SHOW, _TO_ALLOW = 2.0, 3.0
-_TO_ALLOW_FAR = np.minimum(4 + np.arange(len(FAR_EDGES)) / 2, 6.0)
+_TO_ALLOW_FAR = np.clip(3.5 + np.arange(len(FAR_EDGES)) / 2, 4.0, 6.0)
 """Standard deviations of a count's noise. The more that a false alarm costs, the more it takes."""
 _SHORT_TAIL = 4.0
 """The standard deviations that default bounds reach at the least. A normal outcome loses nothing there."""
+_NOT_HEAVIER, _HEAVIER = -0.8, 0.2
+"""Log ratios of an arm's variance to the other's. Between them, the hidden tail comes to be allowed for in
+that arm: journal/allowances-that-fade.md."""
 
 
 @dataclass(frozen=True)
@@ -35,20 +38,23 @@ class Cut:
     variance: float
     min_cell: int
 
-    def allowance(self, rows: Floats) -> float:
-        """How far cutting could move the mean of either arm, in standardised units.
+    def allowances(self, rows: Floats, variances: Floats, noise: Floats) -> Floats:
+        """How far below the difference, and how far above it, that of the uncut values may lie.
 
         Values that were surely cut are taken to be at their bins' ends, and all in the smaller arm. But a
         long tail always loses a few, whom the noise hides. The longer it is, the further beyond the bound
-        they lie.
+        they lie. They are unlikely to be in an arm whose patients' values have the far smaller of the
+        `variances`, beyond the `noise` on those, since each one who is cut still counts at the bound.
         """
         if self.outcome.bounds_from != "profile":
-            return 0.0
+            return np.zeros(2)
         low, high = self.outcome.standard_bounds
-        widths = self._sure(_TO_ALLOW)[0] + dot(self._far(), FAR_EDGES * FAR_STEP)
+        widths = self._evident * self.counts[0] * FAR_EDGES[0] + dot(self._far(), FAR_EDGES * FAR_STEP)
         hidden = max(float(self.counts[0]), math.sqrt(self.variance))
         beyond = max(self.outcome.reach - _SHORT_TAIL, 0.0)
-        return float(max(widths * (high - low) / rows.min(), hidden * beyond / (total(rows) / 2)))
+        in_arm = ramp(log((variances + _TO_SHOW * noise) / variances[::-1]), _NOT_HEAVIER, _HEAVIER)
+        by_hidden = hidden * beyond / (total(rows) / 2) * (in_arm if high >= -low else in_arm[::-1])
+        return np.maximum(widths * (high - low) / rows.min(), by_hidden)
 
     def bounds(self) -> OutcomeBounds:
         most = max(round(self.counts[0]), 0) + math.ceil(Z_95 * math.sqrt(self.variance))
@@ -59,7 +65,7 @@ class Cut:
         )
 
     def warnings(self, name: str, *, is_main: bool = True) -> Iterator[str]:
-        patients = max(self._sure(_TO_ALLOW)[0], total(self._far()))
+        patients = max(self._sure(_TO_ALLOW)[0], total(self._far() * (self._sure(_TO_ALLOW)[1:] > 0)))
         if not patients:
             return
         low, high = self.outcome.bounds
@@ -76,13 +82,20 @@ class Cut:
     def _may_show(self, patients: float | Floats) -> bool:
         return bool(patients >= least_shown(self.variance, self.min_cell))
 
+    @property
+    def _evident(self) -> float:
+        """From 0 to 1, as the count of all who were cut goes beyond the noise."""
+        doubtful = _TO_SHOW * math.sqrt(self.variance)
+        return float(ramp(self.counts[0], doubtful, least_sure(self.variance, _TO_ALLOW)))
+
     def _far(self) -> Floats:
-        """The far bins' counts. Those that continue a sure tail need little evidence. Any other's patients
-        must show in the count of all who were cut too, which has its own noise."""
-        is_likely = self.counts > _TO_SHOW * math.sqrt(self.variance)
-        is_in_tail = np.logical_and.accumulate(is_likely)[1:] & (self._sure(_TO_ALLOW)[0] > 0)
-        is_apart = is_likely[0] & (self.counts[1:] >= least_sure(self.variance, _TO_ALLOW_FAR))
-        return np.where(is_in_tail | is_apart, self.counts[1:], 0.0)
+        """The far bins' counts. Those that continue an evident tail fade in with little evidence. Any other's
+        patients must be sure, and show in the count of all who were cut too, which has its own noise."""
+        counts, deviation = self.counts[1:], math.sqrt(self.variance)
+        likely = ramp(counts, _TO_SHOW * deviation, _TO_ALLOW * deviation + 1)
+        in_tail = self._evident * np.append(likely[0], np.multiply.accumulate(likely[1:]))
+        is_apart = (self._evident > 0) & (counts >= least_sure(self.variance, _TO_ALLOW_FAR))
+        return counts * np.maximum(in_tail, is_apart)
 
     def _sure(self, deviations: float) -> Floats:
         """The counts, with 0 for each that noise could have made."""

@@ -14,7 +14,8 @@ import numpy as np
 
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic, TableOne
 from fedeffect.combining.totals.batches import Noisy
-from fedeffect.combining.totals.reading import FEW_EVENT_FREE, MOST_WITHOUT_CHOICE, Reading
+from fedeffect.combining.totals.positivity import MOST_WITHOUT_CHOICE
+from fedeffect.combining.totals.reading import FEW_EVENT_FREE, Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.totals.table import name_of
 from fedeffect.combining.totals.tails import distinctions, in_words
@@ -106,25 +107,27 @@ def _equipoise(reading: Reading, counted: Noisy) -> Diagnostic:
 
 def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
     counts = np.maximum(tails.values[sealed.UNLIKELY, 0], reading.off_support)
-    is_sure = counts > _SURE * np.sqrt(tails.variances[sealed.UNLIKELY, 0])
-    always, never = (round(each) for each in np.where(is_sure, counts, 0.0).tolist())
+    least = _SURE * np.sqrt(tails.variances[sealed.UNLIKELY, 0])
+    always, never = (round(each) for each in np.where(counts > least, counts, 0.0).tolist())
+    is_barred = reading.off_support > least
     rows = float(total(reading.rows))
     estimand = reading.totals.plan.headline.whom.estimand
     extrapolated = {"ate": always + never, "att": always, "overlap": 0}[estimand]
     consequence = "Overlap is poor: their effect is extrapolated, not observed."
-    if reading.off_support.any():
+    if is_barred.any():
         consequence = (
-            "One arm has nobody like them, so overlap fails, and the interval allows for any effect in them."
+            "One arm seems to have nobody like them, so overlap fails. "
+            "As far as that is sure, the interval allows for any effect in them."
         )
     for arm, (count, name) in enumerate([(always, "treated"), (never, "control")]):
         if count and (found := distinctions(reading, arm)):
             consequence += f" Those almost always in the {name} arm differ most in {in_words(found)}."
-    have_controls = always <= MOST_WITHOUT_CHOICE * reading.rows[1] and not reading.off_support[0]
+    have_controls = always <= MOST_WITHOUT_CHOICE * reading.rows[1] and not is_barred[0]
     share = min((always + never) / rows, 1.0)
     return verdict(
         "overlap",
         share,
-        extrapolated <= (0 if reading.off_support.any() else MOST_WITHOUT_CHOICE * rows),
+        extrapolated <= (0 if is_barred.any() else MOST_WITHOUT_CHOICE * rows),
         f"About {never:,} patients are of a kind that is almost never in the treated arm, and {always:,} "
         f"almost always ({share:.1%} in all).",
         f"{consequence} {_remedy(reading, treated_have_controls=have_controls)}",

@@ -8,7 +8,7 @@ from typing import TypeVar
 import numpy as np
 
 from fedeffect.combining.totals.batches import Noisy, added
-from fedeffect.combining.totals.borrowed_course import with_borrowed_course
+from fedeffect.combining.totals.borrowed_course import PARTS, with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
 from fedeffect.combining.totals.left_out import LeftOut
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms, with_effects
@@ -84,9 +84,13 @@ class Pooled:
         arms = self._scored(measure)
         if arms is None or measure.what.kind != "survival":
             return arms
-        parts = added(self.batches, f"unseen 0.{measure.outcome}", f"lateness 0.{measure.outcome}")
+        parts = added(self.batches, *(f"{kind} 0.{measure.outcome}" for kind in PARTS))
         everyone = self._scored(self.plan.headline) if measure.population else arms
-        return with_borrowed_course(arms, everyone, *parts) if parts and everyone else arms
+        if not (parts and everyone and (followed := self.part("followed"))):
+            return arms
+        reached = followed.values[sealed.REACHED] / np.sqrt(followed.variances[sealed.REACHED] + 0.1)
+        unseen, lateness, uncarried = parts
+        return with_borrowed_course(arms, everyone, unseen, lateness, uncarried, reached)
 
     def _scored(self, measure: Measure) -> TwoArms | None:
         part = self.part(f"means {measure.name}")

@@ -24,6 +24,7 @@ _MOST_LEAVING = 0.999  # of those exposed, in one interval
 _WIDEST_LOG_RATIO = 14.0
 _SURE = 2.0  # standard deviations of the noise
 _BEYOND_NOISE = 3.0
+_MOST_BY_VARIANCE = 3.0
 _NONE_LEFT = 0.01
 _ALIKE = 0.8  # the correlation of an expected shape's errors in neighbouring intervals
 
@@ -251,7 +252,7 @@ class Course:
         """(arms, edges): the share of the last risk's gap from a better estimate that is due by each.
 
         The curve's own noise goes where it arose. The rest arises with the events, and most where few
-        patients stand for many.
+        patients stand for many. A point that is far more precise than that estimate owns little of it.
         """
         last = len(self.edges) - 1
         end = self.risks(last)
@@ -263,7 +264,10 @@ class Course:
         shared = np.column_stack(
             [(self.risks(by).noise + end.noise - each) / 2 for by, each in enumerate(later)]
         )
-        return np.clip((shared + rest[:, None] * by_events) / (end.noise + rest)[:, None], 0.0, 1.0)
+        shares = (shared + rest[:, None] * by_events) / (end.noise + rest)[:, None]
+        variances = floats([np.diag(self.risks(by).covariance) for by in range(last + 1)]).T
+        most = _MOST_BY_VARIANCE * variances / np.diag(by_horizon.covariance)[:, None]
+        return np.clip(shares, 0.0, np.minimum(most, 1.0))
 
     def variance(self, slopes: Floats, *, across_arms: bool = True) -> float:
         """Of the sum, over arms and intervals, of these slopes times the events less those expected."""

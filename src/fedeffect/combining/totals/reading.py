@@ -7,14 +7,16 @@ from functools import cache
 
 import numpy as np
 
-from fedeffect.combining.totals.batches import Noisy, added
+from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.hazards import Course
+from fedeffect.combining.totals.positivity import EMPTY, MOST_WITHOUT_CHOICE, barred_tails, emptiness
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
 from fedeffect.combining.totals.unlearned import weighting_move
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, ramp, total
+from fedeffect.exact.monotone import rising_to_last
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.score import sealed
@@ -26,13 +28,6 @@ _FURTHEST_MEAN = 4.0
 """A continuous outcome's conditional mean is taken to lie within this many standard deviations of its overall
 mean. It is a judgement, and sets the width of the bounds where an arm is empty."""
 
-MOST_WITHOUT_CHOICE = 0.05
-"""The share of patients who may have next to no chance of an arm, before overlap counts as poor."""
-_EMPTY = 0.002
-"""An arm is empty among such patients if it holds under this share of them, beyond the noise."""
-_APART = np.array([[0.6], [0.7], [0.7]])
-"""Noise can make any thin tail look empty. So each tail counts only if it holds this share of the next wider
-one, as a barred kind of patient does. Steep but smooth tails hold about 0.5, 0.62 and 0.66."""
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
 _UNSHARED = 0.5  # at most, of the sampling variance of two estimates of one risk from the same rows
@@ -74,10 +69,8 @@ class Reading:
         arms = self.totals.means(measure)
         if arms is None:
             return None
-        cut = self.cut(measure.outcome)
-        either_way = cut.allowance(self.rows) if cut else 0.0
         whole = self.whole_of(measure)
-        either_way += whole.extrapolated(measure)
+        below, above = (self.by_cutting(measure) + whole.extrapolated(measure)).tolist()
         if measure.outcome:
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
             bias = self._unlearned_bias(measure)
@@ -85,8 +78,18 @@ class Reading:
             scaling = self.encoding.outcome
             bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
             bias += self.by_other_subgroups(measure)
-        allowances = either_way + max(-bias, 0.0), either_way + max(bias, 0.0)
+        allowances = below + max(-bias, 0.0), above + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
+
+    def by_cutting(self, measure: Measure) -> Floats:
+        """The allowances, below and above, for the values that the outcome's bounds cut."""
+        cut, means = self.cut(measure.outcome), self.totals.part(f"means {measure.name}")
+        if cut is None or means is None or (arms := self.totals.means(measure)) is None:
+            return np.zeros(2)
+        noise = np.sqrt(means.variances)
+        weights = np.maximum(means.values, noise)[sealed.SQUARED_WEIGHTS] + 1e-12
+        squares = np.diag(arms.sampling) * np.square(arms.denominators) + 1e-12
+        return cut.allowances(self.rows, squares / weights, noise[sealed.SQUARED_NUMERATORS] / weights)
 
     def whole_of(self, measure: Measure) -> "Reading":
         """The reading whose headline has the same models as this measure."""
@@ -168,18 +171,18 @@ class Reading:
 
     @cached_property
     def off_support(self) -> Floats:
-        """For each arm, the rows of a kind of which it has nobody. A thin tail does not count."""
+        """For each arm, the rows of a kind of which it has nobody, as far as that is evident."""
         tails = self.totals.part("tails")
-        if tails is None:
-            return np.zeros(2)
-        unlikely = tails.values[sealed.UNLIKELY]
-        nobody = _nobody(tails)
-        is_empty = tails.values[sealed.AGAINST_ODDS] <= nobody
-        is_many = unlikely > np.maximum(MOST_WITHOUT_CHOICE * (self.rows[0] + self.rows[1]), nobody)
-        # Noise can give a few patients any shape, so theirs must be beyond it.
-        doubt = np.where(is_many, 0.0, _MANY_NOISES * np.sqrt(tails.variances[sealed.UNLIKELY]))
-        is_barred = (unlikely - doubt)[:-1] > _APART * np.maximum(unlikely[1:], nobody[1:])
-        return np.where(is_empty[:-1] & is_barred, unlikely[:-1], 0.0).max(axis=0)
+        return np.zeros(2) if tails is None else self._barred_rows(tails.values[sealed.UNLIKELY, :-1])
+
+    @cached_property
+    def _barred(self) -> Floats:
+        tails = self.totals.part("tails")
+        assert tails is not None
+        return barred_tails(tails, sealed.tail_chances(self.totals.plan), float(total(self.rows)))
+
+    def _barred_rows(self, in_tails: Floats) -> Floats:
+        return floats((self._barred * in_tails).max(axis=0).clip(0.0))
 
     @cached_property
     def never_recorded(self) -> Floats:
@@ -189,19 +192,20 @@ class Reading:
             return np.zeros(2)
         unlikely = counted.values[sealed.UNLIKELY]
         noise = _SURE * np.sqrt(counted.variances[sealed.AGAINST_ODDS])
-        is_empty = counted.values[sealed.AGAINST_ODDS] <= _EMPTY * unlikely + noise
+        is_empty = counted.values[sealed.AGAINST_ODDS] <= EMPTY * unlikely + noise
         return np.where(is_empty & (unlikely > _MANY_NOISES * noise), unlikely, 0.0)
 
     @cached_property
-    def barred_bands(self) -> Mask:
-        """For the part "unlikely": whether the estimand needs such rows in an arm that has none of them."""
+    def barred_bands(self) -> Floats:
+        """For the part "unlikely", from 0 to 1: how surely the estimand needs such rows in an arm that has
+        none of them."""
         tails = self.totals.part("tails")
         assert tails is not None
-        is_barred = tails.values[sealed.UNLIKELY] <= self.off_support
-        is_barred[0] = tails.values[sealed.AGAINST_ODDS, 0] <= _nobody(tails)[0]
+        barred = np.maximum.accumulate(self._barred[::-1])[::-1]
+        barred[0] = np.maximum(barred[0], emptiness(tails, sealed.tail_chances(self.totals.plan))[0])
         estimand = self.totals.plan.headline.whom.estimand
         is_needed = np.array([estimand != "overlap", estimand == "ate"])
-        return np.vstack([is_barred[:-1] & is_needed, self.never_recorded > 0])
+        return np.vstack([barred * is_needed, self.never_recorded > 0])
 
     @property
     def stops_short(self) -> bool:
@@ -258,15 +262,17 @@ class Reading:
 
     @cached_property
     def curve(self) -> list[TwoArms]:
-        """The headline's risks at each of its edges. They never fall, and end at the doubly robust ones."""
+        """The headline's risks at each of its edges. They never fall, and lead to the doubly robust ones."""
         course = self.course(self.totals.plan.headline)
         risks = self.totals.means(self.totals.plan.headline)
         assert course and risks
         risks = replace(risks, values=np.clip(risks.values, 0.0, 1.0))
         shares = course.accrued_unseen() if self.curve_shortfall.any() else course.accrued_gap(risks)
         points = course.curve(risks, shares * (not self.stops_short))
-        backwards = np.minimum.accumulate([risks.values, *(each.values for each in reversed(points))])
-        return [replace(each, values=values) for each, values in zip(points, backwards[:0:-1], strict=True)]
+        values = floats([each.values for each in (*points, risks)]).T
+        variances = floats([np.diag(each.covariance) for each in (*points, risks)]).T
+        rising = floats([*map(rising_to_last, values, variances)]).T
+        return [replace(each, values=values) for each, values in zip(points, rising, strict=False)]
 
     @cached_property
     def curve_shortfall(self) -> Floats:
@@ -314,12 +320,10 @@ class Reading:
         return min(float(share), 1.0) * furthest_mean(measure)
 
     def _off_support_in(self, subgroup: Measure) -> Floats:
-        everyone = self.totals.part("tails")
         inside = self.totals.part(f"tails {subgroup.name}")
-        if everyone is None or inside is None:
+        if inside is None or not self.off_support.any():
             return self.off_support
-        is_barred = (everyone.values[sealed.UNLIKELY, :-1] == self.off_support) & (self.off_support > 0)
-        return np.where(is_barred, inside.values, 0.0).max(axis=0).clip(0.0, self.off_support)
+        return np.minimum(self._barred_rows(inside.values), self.off_support)
 
     def with_bias_of(self, network: "Reading") -> "Reading":
         return replace(self, model_bias=network.bias + network.by_subgroups)
@@ -342,12 +346,4 @@ def furthest_mean(measure: Measure) -> float:
 
 def _left_to_follow(course: Course, is_short: Mask) -> float:
     event_free = course.unseen(doubt=1.0)[is_short].max()
-    return float(np.clip((event_free - FEW_EVENT_FREE) / (_MANY_EVENT_FREE - FEW_EVENT_FREE), 0, 1))
-
-
-def _nobody(tails: Noisy) -> Floats:
-    """The most who may seem to be in an arm against the odds, if it has next to none of their kind.
-
-    It allows three deviations of the noise, since a bar that is missed gives a wrong answer.
-    """
-    return _EMPTY * tails.values[sealed.UNLIKELY] + 3 * np.sqrt(tails.variances[sealed.AGAINST_ODDS])
+    return float(ramp(event_free, FEW_EVENT_FREE, _MANY_EVENT_FREE))

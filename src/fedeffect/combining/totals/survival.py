@@ -17,6 +17,7 @@ from fedeffect.combining.totals.ratios import CONTROL, TREATED, TwoArms
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, exponentiated
 from fedeffect.exact.maths import Floats, floats, log, total
+from fedeffect.exact.monotone import rising_to_last
 from fedeffect.messages.score.plan import CURVE_EDGES, CURVE_POINTS
 
 _DEGREES = 1e6
@@ -72,11 +73,13 @@ def _at_risk(reading: Reading) -> list[AtRisk]:
 
 
 def _rising(risks: list[Interval | None]) -> list[Interval | None]:
-    """A cumulative risk never falls, so neither do the ends of its intervals. The last stays as it is."""
-    known = floats([astuple(risk) for risk in risks if risk is not None])
-    known[:-1, -1] = np.maximum.accumulate(known[:-1, -1])
-    lowered = iter(np.minimum.accumulate(known[::-1])[::-1].tolist())
-    return [None if risk is None else Interval(*next(lowered)) for risk in risks]
+    """A cumulative risk never falls, so neither do the ends of its intervals."""
+    estimates, lows, highs = floats([astuple(risk) for risk in risks if risk is not None]).T
+    fitted = (
+        rising_to_last(each, np.square(highs - lows) / 16).tolist() for each in (estimates, lows, highs)
+    )
+    rising = map(Interval, *fitted)
+    return [None if risk is None else next(rising) for risk in risks]
 
 
 def _headline(reading: Reading) -> Contrast | None:

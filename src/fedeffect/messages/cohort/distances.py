@@ -15,7 +15,7 @@ EDGES = np.ldexp(1.0, np.arange(_LEAST_POWER, _GREATEST_POWER + 1))
 SHAPE = (2, len(EDGES))  # below the median, and above it
 
 FAR_STEP = 8.0
-FAR_EDGES = np.ldexp(1.0, 3 * np.arange(20))
+FAR_EDGES = np.ldexp(1.0, 3 * np.arange(-1, 20))
 """Where each bin past a bound begins, in multiples of the bounds' width."""
 CUT_COUNTS = 1 + len(FAR_EDGES)
 

@@ -35,6 +35,8 @@ class Modelled:
     """The inverse of a row's chance of having the outcome recorded, or 0 if it has not."""
     tilt: Floats | None = None
     """For survival, (3, rows): terms of `sealed.SLOPE` and the two that follow it."""
+    uncarried: Floats | None = None
+    """For survival, (4, arms): the site's factors for `sealed.MEMBERS` and the three that follow it."""
 
     def take(self, rows: Places | slice) -> "Modelled":
         means = self.means[:, rows] if isinstance(rows, slice) else self.means.take(rows, axis=1)
@@ -200,13 +202,17 @@ def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Float
 
 def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     """How far a risk rests on the plan's course of the hazard, and how far off that is."""
-    assert outcome.tilt is not None
+    assert outcome.tilt is not None and outcome.uncarried is not None
     slopes = outcome.tilt[sealed.SLOPE] / sealed.SLOPE_UNIT * rows.weights * outcome.recorded
     most = FURTHEST * measure.lateness_noise
     lateness = (
         rows.held(each, np.abs(each), 2 * most) for each in outcome.tilt[sealed.SCORE :] * rows.inside
     )
+    members = rows.held(rows.members, rows.members, FURTHEST * sealed.uncarried_noise(measure))
+    terms = outcome.uncarried[..., None] * members
+    terms[sealed.OWN_RISK :] *= outcome.means
     return {
+        "uncarried": summed(rounded(terms)).ravel(),
         "unseen": masked_sums(
             rows.arms, rows.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_furthest)
         ),

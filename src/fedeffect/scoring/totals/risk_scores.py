@@ -19,6 +19,7 @@ from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.linalg import dot, matmul, solve
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.score.plan import MOST_WEIGHT, Measure
+from fedeffect.messages.score.sealed import SLOPE_UNIT
 from fedeffect.scoring.totals import hazards
 from fedeffect.scoring.totals.clock import CONTINUOUS, EDGE_CELLS
 from fedeffect.scoring.totals.intervals import MOST_RAISED
@@ -31,7 +32,7 @@ _TILE_ROWS = 8192  # whose figures for every interval stay in the processor's ca
 _EVENTS_TO_RAISE = 10.0
 """For every so many events, a site's level is its own enough to be carried through once more unseen time."""
 _LEAST_ACCRUED = 0.02
-_LATEST = 2.0  # deviations, so that no trend is carried far beyond the events that show it
+_LATEST = 2.0  # the most lateness, so that no trend is carried far beyond the events that show it
 _STEADYING_ROWS, _STEADYING_SHARE = 20.0, 0.01
 """The ridge on the slopes of a `_Carrying`, as rows with a log hazard of 1."""
 
@@ -70,6 +71,8 @@ class _Carrying:
     """The variance of an event's lateness, around what is expected."""
     beyond: float
     """How much later the unseen events are than that."""
+    uncarried: Floats
+    """As `Modelled` has it, for this arm."""
 
     @classmethod
     def fit(cls, timed: Timed, arm: int, loss: Loss, room: float, lateness: Floats) -> "_Carrying":
@@ -97,7 +100,14 @@ class _Carrying:
         spread = (dot(total(by_interval), lateness * lateness) - dot(usual, late)) / events
         beyond = (dot(total(at_stake), lateness) - dot(usual, unseen)) / (total(unseen) + 1e-12)
         most = min(MOST_RAISED - 1 + events / _EVENTS_TO_RAISE, MOST_WEIGHT)
-        return cls(centre, coefficients, most, lateness, float(spread), float(beyond))
+        # Far short of what is needed, a weight only adds noise to what the network must stand in for anyway.
+        most *= min(2 * most / max(float(coefficients[0, 0]), 1e-9), 1.0)
+        weights = np.minimum(matmul(coefficients[:1], terms)[0], np.minimum(_limits(weights, room) - 1, most))
+        at_stake_in_all = events + float(total(unseen))
+        share = float(np.clip((total(unseen) - dot(weights, seen)) / at_stake_in_all, 0.0, 1.0))
+        slope = beyond * total(unseen) / at_stake_in_all / SLOPE_UNIT
+        factors = np.clip([1.0, 1.0, slope, MOST_WEIGHT * events / at_stake_in_all], -1.0, 1.0)
+        return cls(centre, coefficients, most, lateness, float(spread), float(beyond), share * factors)
 
     def of(self, traits: Floats, lived: Floats, limits: Floats) -> tuple[Floats, Floats]:
         """Each row's weight, and what her event would add to `Modelled.tilt`."""
@@ -159,20 +169,24 @@ class RiskScore:
             residual[rows] = inverse[-1] * had_event + imputed - ahead[0] * standing[0]
             residual[rows] += carried * surprise
             tilt[:, rows] = if_event * had_event
-        return Modelled(risks, residual, np.ones(count), tilt), retention
+        uncarried = np.column_stack([each.uncarried for each in self.carrying])
+        return Modelled(risks, residual, np.ones(count), tilt, uncarried), retention
 
 
 def _lateness(scale: Floats, uncensored: Floats) -> Floats:
-    """In each interval, with a deviation of 1: the tilt of the log hazard that a borrowed risk is least sure
-    of. At each link it rises with the patients who have left, over the earlier events of those who remain."""
+    """In each interval: the tilt of the log hazard that a borrowed risk is least sure of. Its deviation is at
+    most 1. At each link it rises with the patients who have left, over the earlier events of the rest."""
     steps = np.diff(scale)
+    # Those who leave in an interval see a part of it, so it must not pass for one that they never see.
+    uncensored = uncensored - np.diff(uncensored, prepend=1.0) / 4
     rises = (
         (1 - uncensored) / np.maximum(uncensored, 1 / MOST_WEIGHT) / np.maximum(scale[:-1], _LEAST_ACCRUED)
     )
     lateness = rises + np.append(0.0, np.add.accumulate(rises * steps / (scale[1:] + 1e-12))[:-1])
     seen = steps * uncensored / dot(steps, uncensored)
     lateness -= dot(lateness, seen)
-    return floats(lateness / np.sqrt(dot(lateness * lateness, seen) + 1e-12)).clip(-_LATEST, _LATEST)
+    deviation = np.sqrt(dot(lateness * lateness, seen) + 1e-12)
+    return floats(lateness / max(deviation, np.abs(lateness).max() / _LATEST))
 
 
 def _terms(traits: Floats, centre: Floats) -> Floats:
