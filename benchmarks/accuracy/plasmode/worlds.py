@@ -4,7 +4,7 @@ The patients and their treatments are the same in every draw, so their chance im
 """
 
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,7 @@ from sklearn.preprocessing import SplineTransformer
 from benchmarks.accuracy import pooled
 from benchmarks.accuracy.real import REFERENCES
 from fedeffect.exact.maths import Floats
+from fedeffect.support.caching import cached_property
 
 NAMES = ("nhefs", "rhc", "rotterdam")
 SURFACES = 8
