@@ -6,6 +6,8 @@ import pytest
 from playwright.sync_api import expect
 
 from fedeffect.client import Client
+from fedeffect.study.model import StudyError
+from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
 from tests.console.browser import browser, console
 from tests.console.test_acting import choose, download, id_on, press
@@ -101,6 +103,84 @@ def test_back_keeps_what_was_typed(page):
     press(page, "Sites", "link")
     page.go_back()
     expect(page.locator("[name=cohort]")).to_have_value("age >= 18", timeout=30_000)
+
+
+def unfolded(page):
+    page.evaluate("document.querySelectorAll('details').forEach(each => each.open = true)")
+    return page
+
+
+def ticked(page):
+    return sorted(page.eval_on_selector_all("input:checked", "all => all.map(e => e.name + '=' + e.value)"))
+
+
+@pytest.mark.parametrize("has_script", [True, False])
+def test_back_after_a_count_shows_and_runs_the_study_that_was_counted(page, network, has_script):
+    if not has_script:
+        page.context.new_cdp_session(page).send("Emulation.setScriptExecutionDisabled", {"value": True})
+    unfolded(page).locator("[name=modifiers]").last.check()
+    page.locator("[name='sites.exclude']").last.check()
+    asked = ticked(page)
+    press(page, "Count the patients")
+    counted = network.client.definition(id_on(page))
+    page.go_back()
+    assert ticked(page) == asked
+    press(page, "Submit now")
+    assert network.client.definition(id_on(page)) == counted
+
+
+def test_reload_keeps_what_was_typed(page):
+    for age in (18, 40):
+        unfolded(page).fill("[name=cohort]", f"age >= {age}")
+        page.locator("[name=modifiers]").last.click()
+        asked = ticked(page)
+        page.reload()
+        assert page.input_value("[name=cohort]") == f"age >= {age}" and ticked(page) == asked
+        press(page, "Count the patients")
+        press(page, "Change the study", "link")
+
+
+@pytest.mark.parametrize(
+    ("title", "control", "value", "is_cleared"),
+    [
+        ("Heart failure within 365 days", "follow_up.horizon", "180", True),
+        ("One-year risk of heart failure", "follow_up.horizon", "180", True),
+        ("Heart failure from 65", "cohort", "age >= 75", True),
+        ("Heart failure from 65", "cohort", "age >= 65 AND sex = 'male'", False),
+        ("Heart failure from 65", "follow_up.horizon", "180", False),
+    ],
+)
+def test_a_title_goes_when_what_it_says_changes(page, title, control, value, is_cleared):
+    unfolded(page).fill("[name=title]", title)
+    page.fill("[name=cohort]", "age >= 65")
+    press(page, "Count the patients")
+    press(page, "Change the study", "link")
+    unfolded(page).fill(f"[name='{control}']", value)
+    press(page, "Count the patients")
+    assert (f"“{title}” was cleared" in page.inner_text("main")) == is_cleared
+
+
+def test_a_typed_title_goes_with_the_drug_that_it_names(page):
+    page.fill("[name=title]", "Is bravozide safer?")
+    press(page, "Count the patients")
+    press(page, "Change the study", "link")
+    choose(page, "Comparator", "carlozide", "Use instead: Carlozide")
+    assert "title" not in written(page)
+
+
+def test_a_subgroup_whose_condition_changes_is_questioned(page, network):
+    study = STUDY | {"subgroups": {"65 and over": "age >= 65"}}
+    page.goto(network.from_study.partition("?")[0] + f"?id={network.client.submit(study, dry_run=True).id}")
+    unfolded(page).fill("input[value='age >= 65']", "age >= 75")
+    press(page, "Submit now")
+    assert "You changed what “65 and over” means" in page.get_by_role("alert").inner_text()
+
+
+@pytest.mark.parametrize("control", ["heart_failure", "the_same"])
+def test_the_outcome_cannot_be_its_own_control(control):
+    concepts = STUDY["concepts"] | {"the_same": STUDY["concepts"]["heart_failure"]}
+    with pytest.raises(StudyError, match="outcome under study"):
+        parse_study(STUDY | {"concepts": concepts, "negative_controls": [control]})
 
 
 def test_names_are_hidden_in_a_study_whose_concept_set_excludes_something(network, tmp_path):

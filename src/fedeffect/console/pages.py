@@ -1,4 +1,4 @@
-"""The console's pages. Each is one HTML document with no script, and nothing fetched from anywhere.
+"""The console's pages. Each is one HTML document that fetches nothing. Only the form has a script.
 
 They sit side by side under `ROOT` and link to each other relatively, so they work behind any prefix.
 """
@@ -33,14 +33,20 @@ PAGES = ("", "study", "version", "series", "sites", "columns")
 
 _SHEETS = (files(__package__) / "templates" / name for name in ("style.css", "forms.css"))
 _STYLE = "".join(sheet.read_text(encoding="utf-8") for sheet in _SHEETS)
-_STYLE_HASH = base64.b64encode(hashlib.sha256(_STYLE.encode()).digest()).decode()
+_SCRIPT = (files(__package__) / "templates" / "form.js").read_text(encoding="utf-8")
+_STYLE_HASH, _SCRIPT_HASH = (
+    base64.b64encode(hashlib.sha256(text.encode()).digest()).decode() for text in (_STYLE, _SCRIPT)
+)
 _LIMITS = "default-src 'none'; img-src data:; base-uri 'none'; form-action 'self'; frame-src 'self'"
 _POLICY = f"{_LIMITS}; style-src 'sha256-{_STYLE_HASH}'"
 """Only a page names its own style's hash, since a gateway puts its headers on other releases' pages too."""
+_FORM_SCRIPT = f"script-src 'sha256-{_SCRIPT_HASH}'"
 
 HEADERS = {
     "Content-Type": "text/html; charset=utf-8",
-    "Content-Security-Policy": f"{_LIMITS}; style-src 'unsafe-inline'; frame-ancestors 'self'",
+    "Content-Security-Policy": (
+        f"{_LIMITS}; {_FORM_SCRIPT}; style-src 'unsafe-inline'; frame-ancestors 'self'"
+    ),
     "Cache-Control": "no-store",
     "Referrer-Policy": "same-origin",  # with none at all, a form's Origin would be null
     "X-Content-Type-Options": "nosniff",
@@ -66,6 +72,8 @@ _templates.globals.update(
     tables=patients,
     style=Markup(_STYLE),
     policy=_POLICY,
+    form_policy=f"{_POLICY}; {_FORM_SCRIPT}",
+    form_script=Markup(_SCRIPT),
 )
 
 

@@ -299,6 +299,10 @@ def _check_adjustment(study: Study) -> None:
 
 def _check_other_outcomes(study: Study) -> None:
     secondary = study.secondary_outcomes or ()
+    if study.outcome in study.negative_controls:
+        raise StudyError(
+            f"`negative_controls` cannot hold {study.outcome!r}, which is the outcome under study."
+        )
     for text in secondary:
         if text == study.outcome:
             raise StudyError(f"{text!r} is the `outcome`, so it cannot be in `secondary_outcomes` too.")

@@ -1,4 +1,8 @@
-"""The pages that lead from a question to a submitted study. Drafts are kept until the console stops."""
+"""The pages that lead from a question to a submitted study. Drafts are kept until the console stops.
+
+Each press of a button makes a new revision of a draft, at an address of its own: DRAFT-REVISION. A page's
+controls never change, so the browser's Back shows the study as it was.
+"""
 
 import hashlib
 import secrets
@@ -26,14 +30,16 @@ from fedeffect.study.series import is_series, parse_series
 from fedeffect.study.writing import as_written
 from fedeffect.wire.dial import Rejected, Unreachable
 
-MAX_DRAFTS = 200  # a judgement: far more than one person has open
+MAX_REVISIONS = 5000  # a judgement: far more than one person makes in a day
 
 
 class Defining:
     def __init__(self, client: Client, role: str) -> None:
         self._client = client
         self._role = role
-        self._drafts: LRUCache[str, Draft] = LRUCache(MAX_DRAFTS)
+        self._drafts: LRUCache[str, Draft] = LRUCache(MAX_REVISIONS)
+        self._unsubmitted: dict[str, str] = {}
+        """The latest revision of each draft that has changed since it was last submitted."""
         self._lock = threading.Lock()
 
     def handlers(self) -> Handlers:
@@ -63,7 +69,7 @@ class Defining:
             if (has_columns if name == "flat" else has_omop)
         }
         with self._lock:
-            drafts = {id: draft for id, draft in self._drafts.items() if draft.is_unsubmitted}
+            drafts = {id: self._drafts[id] for id in self._unsubmitted.values() if id in self._drafts}
         return page(pages.render("new", designs=designs, drafts=drafts, role=self._role, fault=fault))
 
     def _upload(self, visit: Visit) -> web.Response:
@@ -84,9 +90,9 @@ class Defining:
         sites = [site.site for site in self._client.sites() if site.state not in ("withdrawn", "revoked")]
         draft = Draft(design, values.to_texts(document, design), columns, sites, is_variant)
         draft.once_used = concepts.in_use(draft.texts)
-        draft.naming = Naming(document, str(document.get("title", "")))
+        draft.naming = Naming(document)
         draft.titles = self._titles(draft.texts)
-        id = secrets.token_hex(16)
+        id = _new_revision(secrets.token_hex(16))
         self._keep(id, draft)
         return go_to("form", draft=id)
 
@@ -100,10 +106,12 @@ class Defining:
     def _press(self, visit: Visit) -> web.Response:
         """Any button of the form. Whatever comes of it, what was typed is kept."""
         id, before = self._draft(visit)
-        texts = dict(visit.posted)
+        id, texts = _new_revision(id), dict(visit.posted)
         button, _, subject = texts.pop("do", "").partition(" ")
         texts = _edited(texts, button, subject, before)
-        draft = replace(before, texts=texts, faults={}, found={}, is_unsubmitted=True)
+        draft = replace(before, texts=texts, faults={}, found={})
+        with self._lock:
+            self._unsubmitted[_draft_of(id)] = id
         if visit.query.get("design") in (*layout.DESIGNS, layout.AS_TEXT):  # that of the page which was sent
             draft.design = visit.query["design"]
         draft.once_used = before.once_used | concepts.in_use(texts)
@@ -138,7 +146,7 @@ class Defining:
         if button == "save":
             return attachment("study.toml", tomli_w.dumps(document).encode())
         if button == "submit":
-            return self._submit(id, draft, document)
+            return self._submit(id, document)
         if button == "count":
             dry_run = self._queue(id, document, dry_run=True)
             draft.counted[dry_run] = document
@@ -164,16 +172,17 @@ class Defining:
         id, draft = self._draft(visit)
         if visit.id not in draft.counted:
             raise Rejected(404, "That count was not made for this draft.")
-        return self._submit(id, draft, draft.counted[visit.id])
+        return self._submit(id, draft.counted[visit.id])
 
-    def _submit(self, id: str, draft: Draft, document: values.Document) -> web.Response:
+    def _submit(self, id: str, document: values.Document) -> web.Response:
         study = self._queue(id, document, dry_run=False)
-        draft.is_unsubmitted = False
+        with self._lock:
+            self._unsubmitted.pop(_draft_of(id), None)
         return go_to("study", id=study)
 
     def _queue(self, id: str, document: values.Document, *, dry_run: bool) -> str:
         """Its key follows from the draft's content, so only a changed or cancelled study is queued anew."""
-        content = msgspec.json.encode([id, document, dry_run], order="sorted")
+        content = msgspec.json.encode([_draft_of(id), document, dry_run], order="sorted")
         calls = self._client.series if is_series(document) else self._client
         queued = calls.submit(document, key=hashlib.sha256(content).hexdigest()[:32], dry_run=dry_run)
         while queued.state == "cancelled":
@@ -192,13 +201,21 @@ class Defining:
             self._drafts[id] = draft
 
 
+def _draft_of(revision: str) -> str:
+    return revision.partition("-")[0]
+
+
+def _new_revision(earlier: str) -> str:
+    return f"{_draft_of(earlier)}-{secrets.token_hex(8)}"
+
+
 def _review(draft: Draft, button: str) -> None:
     """Stops at whatever would make the study other than it reads: an outdated name, or a search left open."""
     document, faults = values.to_document(draft.texts, draft.design, is_whole=False)
     if not faults:
         draft.texts, draft.faults = draft.naming.without_outdated(draft.texts, document)
         document, _ = values.to_document(draft.texts, draft.design, is_whole=False)
-        draft.naming = replace(draft.naming, document=document)
+        draft.naming = Naming(document)
     if button in ("count", "submit", "save", "text"):
         for key, words in concepts.sought(draft.texts).items():
             draft.faults[key] = f"You typed “{words}”, but chose nothing. Choose a match, or empty the box."

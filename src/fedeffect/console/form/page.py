@@ -19,7 +19,6 @@ class Draft:
     columns: Sequence[OfferedColumn]
     sites: Sequence[str]
     is_variant: bool = False
-    is_unsubmitted: bool = False
     faults: values.Faults = field(default_factory=dict)
     found: dict[str, list[Concept]] = field(default_factory=dict)
     """By field, the results of its search."""
@@ -29,7 +28,7 @@ class Draft:
     """By the id of a dry run, the study as it was then."""
     once_used: set[str] = field(default_factory=set)
     """The concept sets that have had a role."""
-    naming: Naming = field(default_factory=lambda: Naming({}, ""))
+    naming: Naming = field(default_factory=lambda: Naming({}))
 
     def offers(self) -> dict[Among, list[str]]:
         own = [name for table in ("lookbacks", "derived") for name in concepts.defined(table, self.texts)]

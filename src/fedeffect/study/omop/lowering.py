@@ -81,6 +81,7 @@ def lowered(study: Study) -> Study:
     design = design_of(study)
     _check_concepts(design)
     _check_index(design)
+    _check_controls(design, study.negative_controls)
     _check_lookbacks(design)
     _check_names(design)
     flags = {name: design.flag(name) for name in design.outcomes}
@@ -214,6 +215,19 @@ def _check_index(design: Design) -> None:
         raise StudyError("`study_period` must give its first date, and then its last.")
     if design.landmark >= design.horizon:
         raise StudyError("`landmark_days` must be before the horizon.")
+
+
+def _check_controls(design: Design, controls: tuple[str, ...]) -> None:
+    """A control that shares the outcome's records would count the effect under study as bias."""
+    outcome = design.concepts[design.outcomes[0]]
+    for name in controls:
+        control = design.concepts[name]
+        is_qualified_alike = (control.results, control.during) == (outcome.results, outcome.during)
+        if is_qualified_alike and (shared := {*control.included} & {*outcome.included}):
+            raise StudyError(
+                f"`negative_controls` cannot hold {name!r}, which has the concept {min(shared)} of the "
+                "outcome under study."
+            )
 
 
 def _listed(concepts: ConceptSet) -> list[object]:
