@@ -91,6 +91,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | Entry | Question |
 |---|---|
 | [canonical-rows](canonical-rows.md) | Why does a site sort its table once? |
+| [refresh](refresh.md) | Who says that an export is whole? |
 | [reading-tables](reading-tables.md) | What makes reading a large or wide table quick? |
 | [misread-sources](misread-sources.md) | How are dates, identifiers and repeated rows read as their owners meant? |
 | [damaged-sites](damaged-sites.md) | What does a site do about a damaged, old or full disk? |

@@ -384,16 +384,6 @@ def test_one_time_of_day_moves_no_midnights(tmp_path, folder, database, clean):
     assert cdm.compiled(source, tmp_path, hospitals.STUDY).version == clean.version
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W65: it looks like another part")
-def test_an_earlier_export_whose_dates_were_masked_otherwise_is_refused(tmp_path, folder, database):
-    rows = database.table(CONDITIONS)
-    masked = pc.add(rows[2], pa.scalar(7 * 86_400, pa.duration("s"))).cast(pa.date32())
-    pq.write_table(rows, folder / f"{CONDITIONS}_1.parquet")
-    pq.write_table(rows.set_column(2, rows.column_names[2], masked), folder / f"{CONDITIONS}_2.parquet")
-    with pytest.raises(Unreadable, match="earlier export"):
-        cdm.compiled(folder, tmp_path)
-
-
 @pytest.mark.parametrize("stated", ["UTC", None])
 def test_evenings_in_utc_are_asked_about_and_then_keep_their_day(tmp_path, folder, database, clean, stated):
     rows, zone = database.table(CONDITIONS), "America/New_York"

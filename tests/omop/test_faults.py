@@ -28,6 +28,7 @@ def test_it_publishes_what_an_undisturbed_network_does(tmp_path):
         for name in ("county", "st_marys"):
             shutil.rmtree(sites / name)
             hospitals.hospital(9, 1600)[0].write(sites / name)
+            fedeffect("site", "refresh", "--home", network.home / "nodes" / "sites" / name)
         network.restart("county")
         network.signal("valley", signal.SIGCONT)
         result = network.json("submit", study, "--key", "once", "--wait")

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.data.omop import compiler
+from fedeffect.data.omop import fields
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Access, Allowance, Unusable
 from fedeffect.data.sources.site_folder import find_sources
@@ -103,18 +103,6 @@ def test_an_outcome_whose_table_is_missing_is_refused(tmp_path, database):
         compiled(folder, tmp_path)
 
 
-def test_tables_that_change_during_a_compilation_make_no_cohort(tmp_path, database, monkeypatch):
-    write_history = compiler.write_history
-
-    def refreshed(*arguments):
-        write_history(*arguments)
-        database.write(tmp_path / "cdm")
-
-    monkeypatch.setattr(compiler, "write_history", refreshed)
-    with pytest.raises(TableError, match="changed while they were read"):
-        compiled(database, tmp_path)
-
-
 def test_barred_concepts_and_other_domains_leave_no_trace(tmp_path, database):
     access = Access(domains=("drug", "condition"), barred=(cdm.HIV,))
     sets = {"ill": [cdm.DISEASE], "aids": [cdm.AIDS], "scan": [cdm.SCAN]}
@@ -192,6 +180,7 @@ def test_tables_may_be_txt_files_and_a_note_is_no_table(tmp_path, database):
     ("name", "text"),
     [
         ("concept_relationship.csv", "concept_id_1,concept_id_2,relationship_id\n1,2,Maps to\n"),
+        ("concept_relationship.csv", "1,2,Maps to,19700101,20991231,\n" * 9),
         ("CONCEPT_SYNONYM.csv", "concept_id,concept_synonym_name,language_concept_id\n1,x,2\n"),
         ("concept_counts.csv", "concept_id,records\n1,2\n"),
     ],
@@ -202,3 +191,15 @@ def test_another_table_is_no_part_of_an_absent_one(tmp_path, database, name, tex
     (folder / "concept.parquet").unlink()
     (folder / name).write_text(text)
     assert compiled(folder, tmp_path).rows == 30
+
+
+def test_tables_that_change_while_they_are_loaded_make_no_cohort(tmp_path, database, monkeypatch):
+    def replaced(table, *arguments, typed=fields.typed):
+        if table.name == "vocabulary":
+            pq.write_table(database.table("person")[1:], tmp_path / "next")
+            (tmp_path / "next").replace(tmp_path / "cdm" / "person.parquet")
+        return typed(table, *arguments)
+
+    monkeypatch.setattr(fields, "typed", replaced)
+    with pytest.raises(TableError, match="changed while they were read"):
+        compiled(database, tmp_path)

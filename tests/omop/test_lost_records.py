@@ -16,11 +16,10 @@ from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from fedeffect.site.access.policy import OmopRules, Policy, PolicyError, open_policy
 from fedeffect.site.omop.check import check_omop
-from fedeffect.site.omop.cohorts import Cohorts
-from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.permitted import check_usable
 from fedeffect.study.parse import parse_study
 from tests.omop import records as cdm
+from tests.site.loading.homes import Site
 
 LAST_DAY, DAY_ZERO = 1500, -10_957  # of the data; 1970-01-01
 DEATH = cdm.study(outcome="dead", concepts={"dead": {"death": True}})
@@ -190,7 +189,7 @@ def test_results_that_are_blank_or_in_only_some_parts_are_not_negative(tmp_path)
     document = cdm.study(concepts={"bleed": {"include": [cdm.CREATININE], "results": [cdm.POSITIVE]}})
     with pytest.raises(NotEstimable, match="no value_as_concept_id"):
         vetted(database, tmp_path, document)
-    part = database.table("measurement").drop_columns("value_as_concept_id")
+    part = database.table("measurement").drop_columns("value_as_concept_id")[:10]
     pq.write_table(part, tmp_path / "cdm" / "measurement.2.parquet")
     with pytest.raises(Unusable, match="a part of the site's table measurement"):
         vetted(tmp_path / "cdm", tmp_path, document)
@@ -230,7 +229,7 @@ def test_a_bar_that_cannot_be_applied_closes_the_site(tmp_path, fault):
         cdm.compiled(source, tmp_path, access=policy.omop_access())
     assert raised.value.is_denied and str(barred) not in str(raised.value)
     with pytest.raises(PolicyError, match=f"bars {barred}"):
-        Offer(Cohorts(tmp_path / "cohorts", lambda: source)).registration(policy, bytes(32))
+        Site(tmp_path / "home", source, policy).registration()
     errors = [each.message for each in check_omop(source, policy, tmp_path) if each.severity == "error"]
     assert len(errors) == 1 and f"bars {barred}" in errors[0]
 

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -9,18 +10,18 @@ import tomli_w
 from msgspec.structs import replace
 from pyarrow import csv
 
-from fedeffect.data.omop import compiler, sources
+from fedeffect.data.omop import postgres, sources
 from fedeffect.data.omop.cdm import TABLES
 from fedeffect.data.sources.postgres import read_only
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import NotRefreshed, Source, TableError
 from fedeffect.site import operator
 from fedeffect.site.access.policy import open_policy
-from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from tests.end_to_end.network import Network
 from tests.omop import eunomia, hospitals
 from tests.omop import records as cdm
+from tests.site.loading.homes import Site
 from tests.site.tables.test_postgres import INITDB, dbapi, execute, pytestmark, server
 
 __all__ = ["pytestmark", "server"]
@@ -64,39 +65,30 @@ def test_a_schema_gives_the_same_cohort_as_files(server, tmp_path):
     assert "have 300 people" in operator.check_table(tmp_path)[0].message
 
 
-def test_a_compilation_sees_one_moment_and_the_next_sees_the_change(server, tmp_path, monkeypatch):
+def before_reading(monkeypatch, table, change):
+    """Makes the change once, within the next load, just before that table is read."""
+    changes = [change]
+
+    def batches(reader, real=postgres.TableReader.batches):
+        if reader.table.name == table and changes:
+            changes.pop()()
+        return real(reader)
+
+    monkeypatch.setattr(postgres.TableReader, "batches", batches)
+
+
+def test_a_load_sees_one_moment_and_the_next_sees_the_change(server, tmp_path, monkeypatch):
     source = loaded(server, "moment", cdm.Database().patient(1, (cdm.TARGET, 0)))
-    find_patients = compiler.find_patients
-
-    def meanwhile(*arguments):
-        execute(server, f"INSERT INTO moment.condition_occurrence VALUES (1, {cdm.BLEED}, '2000-01-05')")
-        return find_patients(*arguments)
-
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    with monkeypatch.context() as patched:
-        patched.setattr(compiler, "find_patients", meanwhile)
-        assert cdm.values(cohorts.compiled(design, open_policy()), 1, "bleed") == (0,)
-    assert cdm.values(cohorts.compiled(design, open_policy()), 1, "days_to_bleed") == (4,)
-
-
-def test_extracts_of_a_schema_give_the_same_cohorts(server, tmp_path):
-    source = loaded(server, "shared", hospitals.hospital(0, 300)[0])
-    cohorts = Cohorts(tmp_path / "cohorts", lambda: source)
-    for horizon in (30, 60, 90):
-        document = hospitals.STUDY | {"follow_up": {"horizon": horizon}}
-        cohort = cohorts.compiled(design_of(parse_study(document)), open_policy())
-        assert cohort.version == cdm.compiled(source, tmp_path, document, cohort.manifest.access).version
-    assert any(tmp_path.glob("cohorts/extracts/*"))
-    execute(server, "DELETE FROM shared.condition_occurrence WHERE person_id % 2 = 0")
-    later = cohorts.compiled(design_of(parse_study(document)), open_policy())
-    assert later.version == cdm.compiled(source, tmp_path, document, later.manifest.access).version
-    assert later.version != cohort.version
+    insert = f"INSERT INTO moment.condition_occurrence VALUES (1, {cdm.BLEED}, '2000-01-05')"
+    before_reading(monkeypatch, "condition_occurrence", partial(execute, server, insert))
+    assert cdm.values(cdm.compiled(source, tmp_path), 1, "bleed") == (0,)
+    assert cdm.values(cdm.compiled(source, tmp_path), 1, "days_to_bleed") == (4,)
 
 
 def test_a_table_that_the_role_may_not_read_does_not_pass_for_empty(server, tmp_path):
     source = loaded(server, "shut", cdm.Database().patient(1, (cdm.TARGET, 0), deaths=[5]))
     execute(server, "REVOKE SELECT ON shut.death FROM shut")
-    with pytest.raises(TableError, match="permission denied for table death"):
+    with pytest.raises(TableError, match=r'permission denied for table "shut"\."death"'):
         cdm.compiled(source, tmp_path)
     with pytest.raises(TableError, match="schema 'cmd' has no table person"):
         cdm.compiled(Source(postgres=server, schema="cmd"), tmp_path)
@@ -140,12 +132,9 @@ def test_a_table_that_is_reloaded_meanwhile_does_not_pass_for_empty(server, tmp_
     name = f"{source.vocabulary_schema if table in VOCABULARY else source.schema}.{table}"
     execute(server, f"CREATE TABLE {name}_new AS TABLE {name}")
 
-    def meanwhile(*arguments, resolve=compiler.vocabulary.resolve):
-        execute(server, f"DO $$ BEGIN TRUNCATE {name}; INSERT INTO {name} TABLE {name}_new; END $$")
-        return resolve(*arguments)
-
-    with monkeypatch.context() as patched, pytest.raises(TableError, match="reloaded while it was read"):
-        patched.setattr(compiler.vocabulary, "resolve", meanwhile)
+    reload = f"DO $$ BEGIN TRUNCATE {name}; INSERT INTO {name} TABLE {name}_new; END $$"
+    before_reading(monkeypatch, table, partial(execute, server, reload))
+    with pytest.raises(TableError, match="reloaded while it was read"):
         cdm.compiled(source, tmp_path)
     assert cdm.values(cdm.compiled(source, tmp_path), 1, "days_to_bleed") == (4,)
 
@@ -162,10 +151,13 @@ def test_no_cohort_of_a_foreign_table_is_reused(server, tmp_path):
         f"condition_start_date date) SERVER files OPTIONS (filename '{file}', format 'csv')",
         "GRANT SELECT ON abroad.condition_occurrence TO abroad",
     )
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
+    site, design = Site(tmp_path, source, is_refreshed=False), design_of(parse_study(cdm.STUDY))
     for day in (4, 5, 6):
         file.write_text(f"1,{cdm.BLEED},{cdm.date(day)}\n")
-        assert cdm.values(cohorts.compiled(design, open_policy()), 1, "days_to_bleed") == (day,)
+        with pytest.raises(NotRefreshed):
+            site.cohorts.compiled(design, open_policy())
+        site.refresh()
+        assert cdm.values(site.cohorts.compiled(design, open_policy()), 1, "days_to_bleed") == (day,)
 
 
 def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tmp_path):
@@ -185,26 +177,14 @@ def test_infinite_ends_unsigned_ids_and_zoned_dates_are_read_as_meant(server, tm
     assert cdm.values(cdm.compiled(source, tmp_path), -1, "prior_observation", "days_to_bleed") == (1, 4)
 
 
-def test_a_schema_that_is_half_reloaded_is_waited_for(server, tmp_path):
-    source = loaded(server, "halved", hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    cohorts.compiled(design, open_policy())
-    execute(server, "DELETE FROM halved.condition_occurrence WHERE person_id >= 300")
-    with pytest.raises(TableError, match="unfinished"):
-        cohorts.compiled(design, open_policy())
-
-
 def test_a_schema_that_is_swapped_meanwhile_is_read_again(server, tmp_path, monkeypatch):
     source = loaded(server, "live", cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.BLEED, 4)))
     loaded(server, "staged", cdm.Database().patient(2, (cdm.TARGET, 0), (cdm.BLEED, 4)))
     execute(server, "GRANT staged TO live")
 
-    def meanwhile(*arguments, find_patients=compiler.find_patients):
-        execute(server, "ALTER SCHEMA live RENAME TO former", "ALTER SCHEMA staged RENAME TO live")
-        return find_patients(*arguments)
-
-    with monkeypatch.context() as patched, pytest.raises(TableError, match="reloaded while it was read"):
-        patched.setattr(compiler, "find_patients", meanwhile)
+    swap = "ALTER SCHEMA live RENAME TO former", "ALTER SCHEMA staged RENAME TO live"
+    before_reading(monkeypatch, "condition_occurrence", partial(execute, server, *swap))
+    with pytest.raises(TableError, match="reloaded while it was read"):
         cdm.compiled(source, tmp_path)
     assert cdm.values(cdm.compiled(source, tmp_path), 2, "days_to_bleed") == (4,)
 
@@ -238,43 +218,6 @@ def test_nothing_that_was_read_from_a_standby_is_reused(server):
         run("pg_ctl", "stop", "-m", "immediate")
 
 
-@pytest.mark.parametrize(
-    ("schema", "lost"),
-    [("early", "condition_occurrence WHERE condition_start_date > '2000-12-31'"), ("bare", "measurement")],
-)
-def test_a_table_that_lacks_its_later_years_or_every_row_waits_for_a_new_date(server, tmp_path, schema, lost):
-    source = loaded(server, schema, hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    cohorts.compiled(design, open_policy())
-    execute(server, f"DELETE FROM {schema}.{lost}")
-    with pytest.raises(TableError, match="unfinished"):
-        cohorts.compiled(design, open_policy())
-    source = replace(source, extract_date=cdm.date(9000))
-    assert cohorts.compiled(design, open_policy()).rows == 600
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W34: it looks like a correction")
-def test_a_table_that_is_half_loaded_in_no_order_is_waited_for(server, tmp_path):
-    source = loaded(server, "thinned", hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    cohorts.compiled(design, open_policy())
-    execute(server, "DELETE FROM thinned.condition_occurrence WHERE hashint8(person_id) > 0")
-    with pytest.raises(TableError, match="unfinished"):
-        cohorts.compiled(design, open_policy())
-
-
-def test_a_half_loaded_person_table_waits_for_a_new_date(server, tmp_path):
-    source = loaded(server, "fewer", hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    cohorts.compiled(design, open_policy())
-    for names in (["person"], [name for name, columns in cdm.COLUMNS.items() if "person_id" in columns]):
-        execute(server, *(f"DELETE FROM fewer.{name} WHERE person_id >= 300" for name in names))
-        with pytest.raises(TableError, match="unfinished: the table person"):
-            cohorts.compiled(design, open_policy())
-    source = replace(source, extract_date=cdm.date(9000))
-    assert cohorts.compiled(design, open_policy()).rows == 300
-
-
 def test_a_zone_named_like_an_abbreviation_has_its_summer_time(server, tmp_path):
     source = loaded(server, "central", hospitals.hospital(0, 300)[0])
     plain = cdm.compiled(source, tmp_path).version
@@ -304,64 +247,6 @@ def test_the_timestamp_zero_is_no_date_on_a_western_server(server, tmp_path, sch
     assert zoned.provenance.doubts == plain.provenance.doubts != ()
 
 
-def test_new_people_need_no_deaths_but_the_old_keep_theirs(server, tmp_path):
-    source = loaded(server, "grown", hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    personal = [name for name, columns in cdm.COLUMNS.items() if "person_id" in columns and name != "death"]
-    for name in personal:
-        rows = f"FROM grown.{name} WHERE person_id >= 450"
-        execute(server, f"CREATE TABLE grown.new_{name} AS SELECT * {rows}", f"DELETE {rows}")
-    deaths = (
-        "INSERT INTO grown.death (person_id, death_date) "
-        "SELECT person_id, max(observation_period_end_date) FROM grown.observation_period "
-        "WHERE person_id < {} GROUP BY 1"
-    )
-    execute(server, "TRUNCATE grown.death", deaths.format(450))
-    cohorts.compiled(design, open_policy())
-    execute(server, *(f"INSERT INTO grown.{name} TABLE grown.new_{name}" for name in personal))
-    execute(server, "TRUNCATE grown.death", deaths.format(200))
-    with pytest.raises(TableError, match="unfinished: the table death"):
-        cohorts.compiled(design, open_policy())
-    execute(server, "TRUNCATE grown.death", deaths.format(450))
-    assert cohorts.compiled(design, open_policy()).rows == 600
-
-
-def grown_without(server, tmp_path, absent, schema):
-    """The cohorts once half as many people again are added, with no rows in one table."""
-    source = loaded(server, schema, hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    personal = [f"{schema}.{name}" for name, columns in cdm.COLUMNS.items() if "person_id" in columns]
-    execute(
-        server,
-        f"TRUNCATE {schema}.death",
-        f"INSERT INTO {schema}.death (person_id, death_date) "
-        f"SELECT person_id, max(observation_period_end_date) FROM {schema}.observation_period GROUP BY 1",
-    )
-    for name in personal:
-        rows = f"FROM {name} WHERE person_id >= 400"
-        execute(server, f"CREATE TABLE {name}_new AS SELECT * {rows}", f"DELETE {rows}")
-    cohorts.compiled(design, open_policy())
-    personal.remove(f"{schema}.{absent}")
-    execute(server, *(f"INSERT INTO {name} TABLE {name}_new" for name in personal))
-    return cohorts
-
-
-def refreshed_without(server, tmp_path, absent):
-    cohorts = grown_without(server, tmp_path, absent, f"no_{absent}")
-    return cohorts.compiled(design_of(parse_study(cdm.STUDY)), open_policy())
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W69: they look like living people")
-def test_new_people_whose_deaths_are_yet_to_be_loaded_are_waited_for(server, tmp_path):
-    with pytest.raises(TableError, match="unfinished"):
-        refreshed_without(server, tmp_path, "death")
-
-
-@pytest.mark.xfail(strict=True, raises=TableError, reason="R23: it looks like an unfinished load")
-def test_new_people_need_no_measurements(server, tmp_path):
-    assert refreshed_without(server, tmp_path, "measurement").rows == 600
-
-
 def test_midnights_in_utc_are_dates_on_a_server_in_any_zone(server, tmp_path):
     source = loaded(server, "utc_dates", hospitals.hospital(0, 300)[0])
     plain = cdm.compiled(source, tmp_path).version
@@ -374,60 +259,6 @@ def test_midnights_in_utc_are_dates_on_a_server_in_any_zone(server, tmp_path):
         execute(server, f"ALTER ROLE utc_dates SET TimeZone = '{zone}'")
         for stated in (None, zone):
             assert cdm.compiled(replace(source, time_zone=stated), tmp_path).version == plain
-
-
-def test_deaths_that_few_of_the_sample_have_are_measured_whole(server, tmp_path, monkeypatch):
-    monkeypatch.setattr("fedeffect.data.omop.reach._PEOPLE", 60)
-    source = loaded(server, "few_dead", hospitals.hospital(0, 600)[0])
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    execute(
-        server,
-        "TRUNCATE few_dead.death",
-        "INSERT INTO few_dead.death (person_id, death_date) SELECT person_id, date '2090-01-01' "
-        "FROM few_dead.person WHERE person_id % 4 = 0",
-    )
-    cohorts.compiled(design, open_policy())
-    execute(server, "DELETE FROM few_dead.death WHERE person_id >= 420")
-    with pytest.raises(TableError, match="unfinished: the table death"):
-        cohorts.compiled(design, open_policy())
-
-
-def test_a_table_that_was_emptied_and_half_loaded_in_no_order_is_waited_for(server, tmp_path):
-    source, name = loaded(server, "refilled", hospitals.hospital(0, 600)[0]), "refilled.condition_occurrence"
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    whole = cohorts.compiled(design, open_policy()).version
-    half = f"INSERT INTO {name} SELECT * FROM {name}_all WHERE hashint8(person_id)"
-    execute(server, f"CREATE TABLE {name}_all AS TABLE {name}", f"TRUNCATE {name}", f"{half} > 0")
-    with pytest.raises(TableError, match="unfinished"):
-        cohorts.compiled(design, open_policy())
-    execute(server, f"{half} <= 0")
-    assert cohorts.compiled(design, open_policy()).version == whole
-
-
-def test_a_study_of_death_waits_for_new_people_s_deaths(server, tmp_path):
-    cohorts = grown_without(server, tmp_path, "death", "undying")
-    assert cohorts.compiled(design_of(parse_study(cdm.STUDY)), open_policy()).rows == 600
-    fatal = cdm.study(outcome="fatal", concepts={"fatal": {"death": True}})
-    with pytest.raises(TableError, match="unfinished: the table death"):
-        cohorts.compiled(design_of(parse_study(fatal)), open_policy())
-
-
-@pytest.mark.parametrize("stored", ["condition_occurrence", "behind"])
-def test_a_reload_that_has_some_rows_of_every_visit_is_waited_for(server, tmp_path, stored):
-    source = loaded(server, schema := f"busy_{stored}", hospitals.hospital(0, 600)[0])
-    name, stored = f"{schema}.condition_occurrence", f"{schema}.{stored}"
-    execute(
-        server,
-        f"ALTER TABLE {name} RENAME TO half",
-        f"CREATE TABLE {stored} AS TABLE {schema}.half UNION ALL TABLE {schema}.half",
-        *[f"CREATE VIEW {name} AS TABLE {stored}"] * (stored != name),
-        f"GRANT SELECT ON {name} TO {schema}",
-    )
-    cohorts, design = Cohorts(tmp_path, lambda: source), design_of(parse_study(cdm.STUDY))
-    cohorts.compiled(design, open_policy())
-    execute(server, f"TRUNCATE {stored}", f"INSERT INTO {stored} TABLE {schema}.half")
-    with pytest.raises(TableError, match="unfinished"):
-        cohorts.compiled(design, open_policy())
 
 
 def test_a_session_that_the_server_ends_for_idling_is_named(server):

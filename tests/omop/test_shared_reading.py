@@ -11,18 +11,17 @@ from msgspec.structs import replace
 
 from fedeffect.data.omop import compiler, extracts, shelf
 from fedeffect.data.omop.cdm import EVENTS, PERSON
-from fedeffect.data.omop.files import FileStore
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.opening import opened
 from fedeffect.data.omop.tables import Among, Tables
-from fedeffect.data.sources.source import Source
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site.access.policy import Resources, open_policy
-from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.site.tasks.workspaces import Abandoned
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from tests.omop import records as cdm
 from tests.omop.test_against_plain import random_database, random_study
+from tests.site.loading import homes
 
 
 class Site:
@@ -32,11 +31,12 @@ class Site:
         self.draw = random.Random(0)
         self.folder = folder
         self.source = Source(path=str(random_database(self.draw).write(folder / "cdm")))
-        self.cohorts = Cohorts(folder / "cohorts", lambda: self.source)
+        self.node = homes.Site(folder, self.source)
+        self.cohorts = self.node.cohorts
         self.compile()
 
     def extracts(self):
-        return sorted(self.folder.glob("cohorts/extracts/*"))
+        return sorted(self.folder.glob("data/cohorts/extracts/*"))
 
     def compile(self, kind="on treatment", **resources):
         document = random_study(self.draw, kind)
@@ -52,11 +52,12 @@ class Site:
     def refresh(self):
         for file in random_database(self.draw).write(self.folder / "new").iterdir():
             file.rename(self.folder / "cdm" / file.name)
+        self.node.refresh()
 
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
-    monkeypatch.setattr(extracts, "LEAST_BYTES", 0)
+    monkeypatch.setattr(extracts, "LEAST_ROWS", 0)
     monkeypatch.setattr(extracts, "MOST_SHARE", 2)
     return Site(tmp_path)
 
@@ -66,11 +67,11 @@ def test_a_lone_study_copies_nothing_and_a_third_scans_no_events(site, monkeypat
     site.check(*site.compile())
     scanned = []
 
-    def noting(self, table, among, relation=FileStore.relation):
-        scanned.append(table)
-        return relation(self, table, among)
+    def noting(self, table, among, scan=Tables.scan):
+        scanned.extend([table] * self.has_rows(table))
+        return scan(self, table, among)
 
-    monkeypatch.setattr(FileStore, "relation", noting)
+    monkeypatch.setattr(Tables, "scan", noting)
     third = site.compile()
     assert scanned and not any(table in EVENTS.values() for table in scanned)
     site.check(*third)
@@ -103,6 +104,8 @@ def test_no_cohort_mixes_old_extracts_with_new_tables(site, monkeypatch, is_mean
     site.compile()
     if is_meanwhile:
         monkeypatch.setattr(compiler, "compile_cohort", refreshing)
+        with pytest.raises(TableError, match="will be read again"):
+            site.compile()
     else:
         site.refresh()
     site.check(*site.compile())
@@ -128,10 +131,12 @@ def test_a_part_that_is_added_is_read_beside_the_extracts(site):
     parts = file.with_suffix("")
     parts.mkdir()
     file.rename(parts / "old.parquet")
+    site.node.refresh()
     document, before = site.compile()
     kept = site.extracts()
     moved = rows[:20].set_column(0, "person_id", rows["person_id"][-20:])
     pq.write_table(moved, parts / "new.parquet", write_statistics=False, store_schema=False)
+    site.node.refresh()
     after = site.cohorts.compiled(before.manifest.design, open_policy())
     site.check(document, after)
     assert after.version != before.version and site.extracts() == kept
@@ -180,7 +185,7 @@ def test_extracts_go_when_idle_or_after_a_restart(site, monkeypatch, restarts):
     site.cohorts.prune([], Resources())
     assert site.extracts()
     if restarts:
-        site.cohorts = Cohorts(site.folder / "cohorts", lambda: site.source)
+        site.cohorts = site.node.restart().cohorts
     else:
         monkeypatch.setattr(shelf, "KEPT_S", 0)
     site.cohorts.prune([], Resources())

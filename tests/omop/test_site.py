@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedeffect.data.omop.compiler import compile_cohort
 from fedeffect.data.omop.manifest import Access, Allowance
 from fedeffect.data.omop.stored import StoredCohort
-from fedeffect.data.sources.source import Source
+from fedeffect.data.sources.source import Source, Unreadable
 from fedeffect.disclosure.cost import expected_cost
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
@@ -30,7 +30,6 @@ from fedeffect.site.access.policy import (
     write_policy,
 )
 from fedeffect.site.copies import cohorts_folder
-from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import WithPastCohorts
 from fedeffect.site.tasks.workspaces import bytes_under
@@ -40,6 +39,7 @@ from tests.end_to_end.network import fedeffect
 from tests.omop import hospitals
 from tests.omop import records as cdm
 from tests.site.harness import Hospital, until
+from tests.site.loading.homes import Site
 
 ALLOWED = Policy(omop=OmopRules(domains=("condition", "drug", "measurement")))
 SLOW_COMPILER = """
@@ -82,6 +82,7 @@ async def test_a_study_keeps_its_cohort_through_a_refresh_a_restart_and_an_outag
     site.kill()
     shutil.rmtree(site.home.work_folder)
     hospitals.hospital(1, 1200)[0].write(site.tables)
+    operator.refresh(site.home.path)
     site.start()
     later = await site.script.ask("third", profile)
     assert (
@@ -103,6 +104,7 @@ async def test_a_damaged_cohort_is_compiled_again_unless_its_tables_have_changed
     damage()
     assert (await site.script.ask("study", first_step(question(seed=1)), 1, pin=pin)).route == "summary"
     hospitals.hospital(1, 800)[0].write(site.tables)
+    operator.refresh(site.home.path)
     damage()
     lost = await site.script.ask("study", first_step(question(seed=2)), 2, pin=pin)
     assert "no longer has the version" in lost.refusal.reason
@@ -133,7 +135,7 @@ async def test_a_cohort_that_is_being_compiled_outlasts_its_round(site):
 
 def test_unpinned_cohorts_go_when_old_or_when_room_is_short(tmp_path):
     source = Source(path=str(hospitals.hospital(0, 2500)[0].write(tmp_path / "cdm")))
-    cohorts = Cohorts(tmp_path / "cohorts", lambda: source)
+    cohorts = Site(tmp_path, source).cohorts
     designs = (design_of(question(follow_up={"horizon": days})) for days in range(1, 7))
     made = [cohorts.compiled(design, ALLOWED) for design in designs]
     pinned, old, *_, last = made
@@ -147,7 +149,7 @@ def test_unpinned_cohorts_go_when_old_or_when_room_is_short(tmp_path):
 
 def test_the_budget_can_read_a_cohort_whose_history_has_made_room(tmp_path, monkeypatch):
     source = Source(path=str(hospitals.hospital(0, 500)[0].write(tmp_path / "cdm")))
-    cohorts = Cohorts(tmp_path / "cohorts", lambda: source)
+    cohorts = (site := Site(tmp_path, source)).cohorts
     old, new = (
         cohorts.compiled(design_of(question(follow_up={"horizon": days})), ALLOWED) for days in (1, 2)
     )
@@ -155,7 +157,7 @@ def test_the_budget_can_read_a_cohort_whose_history_has_made_room(tmp_path, monk
     used = bytes_under(old.folder) + bytes_under(new.folder)
     monkeypatch.setattr("fedeffect.site.omop.cohorts._KEPT_SHARE", (used - 1) / 2**20)
     cohorts.prune([], Resources(disk_mb=1))
-    for node in (cohorts, Cohorts(tmp_path / "cohorts", lambda: source)):
+    for node in (cohorts, site.restart().cohorts):
         assert node.latest(old.manifest.design, ALLOWED).read("age", 0, old.rows).tolist() == ages
         assert node.open(new.version) and not node.open(old.version)
     node.compiled(old.manifest.design, ALLOWED)
@@ -212,6 +214,7 @@ async def test_a_registration_has_one_size_names_no_rare_concept_and_bounds_the_
         database.patient(person, *[(cdm.SCAN, 0)] * (person < 2010))
     site.kill()
     database.write(site.tables)
+    operator.refresh(site.home.path)
     site.start()
     await until(lambda: len(site.script.sent("register")) > 1)
     assert len(site.script.sent("register")[-1].body) == len(small.body)
@@ -221,9 +224,10 @@ async def test_a_registration_has_one_size_names_no_rare_concept_and_bounds_the_
 
 def test_a_large_site_surveys_a_fortieth_of_its_people_once_for_each_version(tmp_path, monkeypatch):
     source = Source(path=str(hospitals.hospital(0, 400)[0].write(tmp_path / "cdm")))
+    site = Site(tmp_path, source)
 
     def after_a_restart():
-        return Cohorts(tmp_path / "cohorts", lambda: source).refreshes.survey(source, Access(), Allowance())
+        return Offer(site.restart().cohorts).survey(source, site.loader.store(), site.policy)
 
     with monkeypatch.context() as patched:
         patched.setattr("fedeffect.data.omop.survey.SAMPLED_PEOPLE", 5)
@@ -231,6 +235,7 @@ def test_a_large_site_surveys_a_fortieth_of_its_people_once_for_each_version(tmp
     assert first.inventory.sample == (400, 10)
     assert after_a_restart() == first
     hospitals.hospital(1, 300)[0].write(tmp_path / "cdm")
+    site.refresh()
     assert after_a_restart().inventory.sample == (300, 300)
 
 
@@ -239,8 +244,7 @@ def test_a_rare_drug_of_no_class_is_listed_before_commoner_concepts(tmp_path):
     for person in range(1, 400):
         database.patient(person, (cdm.TARGET if person < 100 else cdm.BLEED, 0))
     source = Source(path=str(database.write(tmp_path / "cdm")))
-    offer = Offer(Cohorts(tmp_path / "cohorts", lambda: source))
-    listed = [each.id for each in offer.registration(ALLOWED, bytes(32)).concepts.concepts]
+    listed = [each.id for each in Site(tmp_path, source, ALLOWED).registration().concepts.concepts]
     assert listed.index(cdm.TARGET) < listed.index(cdm.BLEED)
 
 
@@ -344,7 +348,7 @@ def test_the_budget_counts_an_earlier_study_only_against_those_who_were_in_its_t
         for person in people:
             database.patient(person, (cdm.TARGET, 0))
         source = Source(path=str(database.write(tmp_path / f"{name}-cdm")))
-        return Cohorts(tmp_path / name, lambda: source).compiled(design_of(question()), ALLOWED)
+        return Site(tmp_path / name, source).cohorts.compiled(design_of(question()), ALLOWED)
 
     def exposed(past):
         table = WithPastCohorts(new, lambda _: past)
@@ -357,11 +361,13 @@ def test_the_budget_counts_an_earlier_study_only_against_those_who_were_in_its_t
 
 
 async def test_a_value_that_cannot_be_read_ends_the_site_s_part_with_its_column(site):
-    site.start("from fedeffect.site.tables import faults; faults.SETTLED_S = 0.5")
+    site.start()
     await until(lambda: site.script.registered)
     (site.tables / "measurement.2.csv").write_text(
         "person_id,measurement_concept_id,measurement_date,value_as_number\n1,30,2000-01-01,<0.5\n"
     )
+    with pytest.raises(Unreadable, match=r"measurement\.2\.csv"):
+        operator.refresh(site.home.path)
     refusal = (await site.script.ask("study", first_step(question()))).refusal
     assert refusal.status == "not_estimable" and "measurement.value_as_number" in refusal.reason
     (site.tables / "measurement.2.csv").unlink()
@@ -370,6 +376,7 @@ async def test_a_value_that_cannot_be_read_ends_the_site_s_part_with_its_column(
 
 def test_a_kept_cohort_takes_a_corrected_extract_date(tmp_path):
     path = str(hospitals.hospital(0, 100)[0].write(tmp_path / "cdm"))
-    cohorts = Cohorts(tmp_path / "cohorts", lambda: Source(path=path, extract_date=stated))
+    site = Site(tmp_path, Source(path=path))
     for stated in map(cdm.date, (9000, 9365, 9000)):
-        assert cohorts.compiled(design_of(question()), ALLOWED).extract_date == stated
+        site.set(extract_date=stated)
+        assert site.cohorts.compiled(design_of(question()), ALLOWED).extract_date == stated

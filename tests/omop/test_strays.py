@@ -5,9 +5,8 @@ import zipfile
 import pandas as pd
 import pytest
 
-from fedeffect.data.omop import sources
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.sources.source import Source, Unreadable
+from fedeffect.data.sources.source import Unreadable
 from tests.omop import hospitals
 from tests.omop import records as cdm
 from tests.omop.test_every_form import CONDITIONS
@@ -42,9 +41,7 @@ def save(rows, file):
 def test_a_part_is_asked_about_wherever_it_lies(tmp_path, database, table, place):
     folder, rows = database.write(tmp_path / "cdm"), database.table(table).to_pandas()
     save(rows[::2], folder / f"{table}.parquet")
-    before = sources.state(Source(path=str(folder)))
     save(rows[1::2], folder / place.format(table))
-    assert sources.state(Source(path=str(folder))) != before
     with pytest.raises(Unreadable, match=place.format(table)):
         cdm.compiled(folder, tmp_path)
 
@@ -53,7 +50,6 @@ def test_a_part_is_asked_about_wherever_it_lies(tmp_path, database, table, place
 @pytest.mark.parametrize("share", [0, 0.2, 1])
 def test_records_that_the_table_has_stop_nothing(tmp_path, database, clean, place, share):
     folder, rows = database.write(tmp_path / "cdm"), database.table(CONDITIONS).to_pandas()
-    rows.loc[::10, "condition_concept_id"] = cdm.HIV  # and have since been corrected
     save(rows.sample(frac=share, random_state=0), folder / place.format(CONDITIONS))
     assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
 
@@ -105,3 +101,18 @@ def test_a_misplaced_table_matters_only_if_studies_may_read_it(tmp_path, databas
     cdm.compiled(folder, tmp_path, access=Access(("condition", "drug")))
     with pytest.raises(Unreadable, match="labs"):
         cdm.compiled(folder, tmp_path)
+
+
+@pytest.mark.parametrize("repeated", [0.3, 1])
+def test_a_part_is_asked_about_however_much_of_the_table_it_repeats(tmp_path, repeated):
+    """W73: the case overlapping_part_passes_for_backup."""
+    database = hospitals.hospital(0, 600)[0]
+    folder, rows = database.write(tmp_path / "cdm"), database.table(CONDITIONS).to_pandas()
+    apart = rows[rows.condition_concept_id.isin([cdm.BLEED, cdm.GUT_BLEED])][:20]
+    save(kept := rows.drop(apart.index), folder / f"{CONDITIONS}.parquet")
+    part = pd.concat([kept.sample(frac=repeated, random_state=0), apart])
+    save(part, file := folder / f"{CONDITIONS}_emergency.csv")
+    with pytest.raises(Unreadable, match="emergency"):
+        cdm.compiled(folder, tmp_path)
+    file.rename(folder / f"_{file.name}")
+    assert cdm.compiled(folder, tmp_path).rows == 600

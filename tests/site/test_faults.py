@@ -21,13 +21,13 @@ def write(*arguments):
 {place} = write
 """
 HANGS_WHILE_TOLD = """
-import time, fedeffect.site.tables.snapshots as snapshots
-real, snapshots.HUNG_S = snapshots.signature, 0.5
+import time, fedeffect.site.loading.changes as changes
+real, changes.HUNG_S = changes.signature, 0.5
 def signature(source):
     while pathlib.Path(sys.argv[1], "hung").exists():
         time.sleep(0.05)
     return real(source)
-snapshots.signature = signature
+changes.signature = signature
 """
 
 

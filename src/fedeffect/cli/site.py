@@ -1,6 +1,7 @@
 """A hospital's commands: run its node, and see and control what leaves."""
 
 import asyncio
+import os
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -14,7 +15,7 @@ from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
 from fedeffect.cli.terminal import note, show, table, text
 from fedeffect.console.wording import count, plural
-from fedeffect.site import operator, serve
+from fedeffect.site import operator, serve, without_pandas
 from fedeffect.site.access.coordinators import Coordinators, Seating
 from fedeffect.site.home import SiteHome
 
@@ -42,6 +43,43 @@ def check(home: Path, as_json: bool) -> None:
         verdict = f"Fix {plural(errors, 'error')} before joining." if errors else "The site can join."
         show(table(["", "Column", "Finding"], rows), f"\n{verdict}")
     sys.exit(BAD_INPUT if errors else 0)
+
+
+def _row_counts(_context: click.Context, _option: click.Parameter, given: tuple[str, ...]) -> dict[str, int]:
+    counts = {table.lower(): rows for table, _, rows in (each.rpartition("=") for each in given)}
+    if not all(rows.strip().isdecimal() for rows in counts.values()):
+        raise click.BadParameter("Give a whole number, such as 5000 or person=5000.")
+    return {table: int(rows) for table, rows in counts.items()}
+
+
+@site.command()
+@options.node_home
+@click.option(
+    "--rows",
+    metavar="[TABLE=]N",
+    multiple=True,
+    callback=_row_counts,
+    help="Load nothing unless the table has so many rows. Give it once for each OMOP table.",
+)
+@options.as_json
+def refresh(home: Path, rows: dict[str, int], as_json: bool) -> None:
+    """Say that the source is whole, and load it. Make this the last line of the job that exports it."""
+    os.umask(0o077)
+    without_pandas.keep_out()
+    manifest = operator.refresh(home, rows)
+    if as_json:
+        return options.print_json(
+            {"refreshed": manifest.refreshed, "parts": manifest.parts, "absent": manifest.absent}
+        )
+    lines = (
+        [*[part.table] * manifest.is_omop, part.name, "not loaded" if part.rows is None else count(part.rows)]
+        for part in manifest.parts
+    )
+    return show(
+        table([*["Table"] * manifest.is_omop, "Read from", ">Rows"], lines),
+        f"\nAbsent: {', '.join(manifest.absent)}." * bool(manifest.absent)
+        + "\nNew studies use these rows, and nothing else is read.",
+    )
 
 
 @site.command()

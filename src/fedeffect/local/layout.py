@@ -10,6 +10,7 @@ nodes/sites/NAME/
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import tomli_w
@@ -76,7 +77,7 @@ def lay_out(
         folder = home / "nodes" / "sites" / identity.name
         _enrol(authority, folder, identity)
         _configure_site(folder, sources[identity.name], policy)
-        return _node(identity.name, "site", folder, site.serve)
+        return _node(identity.name, "site", folder, partial(site.serve, refresh=True))
 
     with threads_before_a_fork(4) as pool:  # half of the time goes on waiting for the disk
         for done, node in enumerate(pool.map(add_site, identities)):

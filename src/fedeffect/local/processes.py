@@ -27,7 +27,7 @@ _BAD_INPUT = 2
 
 @dataclass(frozen=True)
 class NodeProcess:
-    """One coordinator or site. `serve(home)` is what `argv` runs too."""
+    """One coordinator or site. `argv` starts it again as `serve(home)` did, but refreshes no source."""
 
     name: str
     role: str

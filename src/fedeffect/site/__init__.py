@@ -7,9 +7,12 @@ A task's path is `node` (the network), `tasks.scheduler`, `tasks.responder` (the
 from pathlib import Path
 
 
-def serve(home: Path) -> None:
-    """Run a site until SIGTERM or SIGINT. A fault in its home or table raises a ValueError at once."""
+def serve(home: Path, refresh: bool = False) -> None:
+    """Run a site until SIGTERM or SIGINT. A fault in its home or table raises a ValueError at once.
+
+    With `refresh`, it first loads its source.
+    """
     from fedeffect.site import node, without_pandas  # reading a policy or a log should not load the estimator
 
     without_pandas.keep_out()
-    node.serve(home)
+    node.serve(home, refresh)

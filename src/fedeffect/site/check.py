@@ -21,6 +21,7 @@ from fedeffect.site.decisions.policies import NARROWED
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
+from fedeffect.site.loading.loader import Loader
 from fedeffect.site.tables import repeats
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tasks.workspaces import threads
@@ -38,17 +39,19 @@ def check_table(path: Path) -> list[Finding]:
     home = SiteHome(path)
     try:
         source, policy = home.source(), BookStore(home).coming_policy()
-        narrowed = [Finding("warning", None, NARROWED)] * (policy != home.policy())
+        warnings = [Finding("warning", None, NARROWED)] * (policy != home.policy())
         if home.secret_file.exists():
             home.pin_secret()
+        if home.record_folder.exists() and (warning := Loader(home, lambda: policy).warning()):
+            warnings.append(Finding("warning", None, warning))
         with check_folder(home) as scratch:
             if is_omop(source):
                 from fedeffect.site.omop.check import check_omop  # which loads DuckDB
 
-                return [*narrowed, *check_omop(source, policy, scratch)]
+                return [*warnings, *check_omop(source, policy, scratch)]
             table = Snapshots(scratch, source, threads(policy.resources)).current()
             notes = (Finding("note", None, note) for note in table.notes)
-            return [*narrowed, *notes, *findings(table, policy)]
+            return [*warnings, *notes, *findings(table, policy)]
     except TableError as error:
         return [Finding("error", None, error.in_full)]
     except (HomeError, PolicyError) as error:

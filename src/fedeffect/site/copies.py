@@ -46,7 +46,8 @@ def drop_copies(home: SiteHome) -> None:
     """Removes every copy, but that of a check which is still running. The hospital's own files stay."""
     sweep_checks(home)
     home.in_hand_file.unlink(missing_ok=True)
-    for folder in (home.snapshots_folder, cohorts_folder(home), home.work_folder, home.pins_folder):
+    copies = home.snapshots_folder, home.stores_folder, cohorts_folder(home)
+    for folder in (*copies, home.work_folder, home.pins_folder):
         for path in folder.glob("*"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         with suppress(OSError):  # a link to another disk, or a disk mounted there, stays

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector, start_http_server
 
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.source import NotRefreshed, TableError
 from fedeffect.identity.addresses import HomeError
 
 _log = logging.getLogger(__name__)
@@ -49,7 +49,7 @@ class Events:
 
 def cause(error: Exception) -> str:
     """The text of an expected error. A reader's complaint about a table may quote a row, so is left out."""
-    if isinstance(error, TableError):
+    if isinstance(error, TableError) and not isinstance(error, NotRefreshed):
         return "the table cannot be read; `fedeffect site check` says why"
     return str(error)
 

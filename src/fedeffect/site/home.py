@@ -77,6 +77,19 @@ class SiteHome(Home):
     def dates_file(self) -> Path:
         return self.record_folder / "extract-dates.json"
 
+    @cached_property
+    def manifest_file(self) -> Path:
+        return self.record_folder / "manifest.json"
+
+    @cached_property
+    def refresh_fault_file(self) -> Path:
+        """By this a refresh that has failed tells the node why."""
+        return self.record_folder / "refresh-fault"
+
+    @cached_property
+    def loading_lock_file(self) -> Path:
+        return self.record_folder / "loading.lock"
+
     @property
     def registered_file(self) -> Path:
         return self.record_folder / "registered.json"
@@ -88,6 +101,10 @@ class SiteHome(Home):
     @cached_property
     def snapshots_folder(self) -> Path:
         return self.data / "snapshots"
+
+    @cached_property
+    def stores_folder(self) -> Path:
+        return self.data / "stores"
 
     @cached_property
     def work_folder(self) -> Path:

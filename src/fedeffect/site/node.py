@@ -61,7 +61,7 @@ CAUSES: dict[Standing, str] = {
 }
 
 
-def serve(path: Path) -> None:
+def serve(path: Path, refresh: bool) -> None:
     os.umask(0o077)
     home = SiteHome(path)
     log_as_json("site", home.credential().identity.name, "info")
@@ -71,7 +71,7 @@ def serve(path: Path) -> None:
     events = Events()
     if port := home.settings().metrics_port:
         events.serve_metrics(port)
-    run_despite_full_disk(home, lambda: _run_node(home, events), meanwhile=lambda: _send_pause(home))
+    run_despite_full_disk(home, lambda: _run_node(home, events, refresh), meanwhile=lambda: _send_pause(home))
 
 
 def _send_pause(home: SiteHome) -> None:
@@ -86,12 +86,13 @@ def _send_pause(home: SiteHome) -> None:
             asyncio.run(send(body))
 
 
-def _run_node(home: SiteHome, events: Events) -> None:
+def _run_node(home: SiteHome, events: Events, refresh: bool) -> None:
     """A node that loses its record starts afresh, as it would after a crash, and so catches up."""
     while True:
         try:
             with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
-                uvloop.run(SiteNode(home, gate, database, events).run_until_signalled())
+                node, refresh = SiteNode(home, gate, database, events, refresh), False
+                uvloop.run(node.run_until_signalled())
                 if BookStore(home).is_withdrawn():
                     drop_copies(home)
             break
@@ -120,7 +121,11 @@ def _starting_policy(home: SiteHome, gate: Gate) -> Policy:
 
 
 class SiteNode:
-    def __init__(self, home: SiteHome, gate: Gate, database: Database, events: Events) -> None:
+    def __init__(
+        self, home: SiteHome, gate: Gate, database: Database, events: Events, refresh: bool = False
+    ) -> None:
+        """Whoever starts a site for the first time says, as a `refresh` does, that its source is whole."""
+        refresh = refresh or not (_has_run(home, gate) or home.manifest_file.exists())
         site, policy = home.credential().identity.name, _starting_policy(home, gate)
         self._home, self._gate, self._events = home, gate, events
         self._responder, self._scheduler = Responder(home, site, database, events, policy), Scheduler()
@@ -147,7 +152,7 @@ class SiteNode:
         )
         self._approval = policy.approval
         self._troubles: dict[str, api.Trouble | None] = {}
-        self._policy, self._offer = policy, self._first_offer()
+        self._policy, self._offer = policy, self._first_offer(refresh)
         self._told: tuple[site_api.Registration, Policy] | None = None
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._exchange_at = site_api.Entry(), 0.0
@@ -163,18 +168,20 @@ class SiteNode:
         """When to ask again about each published study whose table it keeps."""
         Coordinators(home).note_grant()
 
-    def _first_offer(self) -> site_api.Registration | None:
+    def _first_offer(self, refresh: bool) -> site_api.Registration | None:
         """The first registration. A bad table stops a new site; one that has run waits for a
         missing table."""
         if self._is_withdrawn():
             return None
         try:
+            if refresh:
+                self._responder.loader.refresh()
             return self._responder.registration(self._home.policy())
         except (PolicyError, *PASSING_FAULTS) as error:
             trouble = self._troubles["tidying"] = trouble_of(error)
             has_run = _has_run(self._home, self._gate)
             if not (has_run or isinstance(error, Damaged)) or (
-                trouble == "table" and self._responder.table_is_there()
+                trouble == "table" and self._responder.loader.source_is_there()
             ):
                 raise
             self._events.log("trouble", doing="starting", cause=cause(error))
@@ -336,7 +343,7 @@ class SiteNode:
     def _trouble(self) -> api.Trouble | None:
         if self._standing == "unconfirmed":
             return "unconfirmed"
-        if self._responder.table_hangs:
+        if self._responder.loader.source_hangs:
             return "table"
         troubles = (trouble for doing, trouble in self._troubles.items() if doing != "polling")
         return next(filter(None, troubles), self._scheduler.trouble)
@@ -434,7 +441,7 @@ class SiteNode:
                 self._home.copies_gone_file.touch()
                 return
             sweep_checks(self._home)
-            self._responder.check_database(self._worker.aside)
+            self._responder.loader.look_if_due(self._worker.aside)
             self._make_offer()
             self._responder.drop_old_tables(self._revisable)
 

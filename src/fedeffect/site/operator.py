@@ -1,10 +1,11 @@
 """What a hospital's operator can do to its site, whether or not the node is running."""
 
 import asyncio
+import os
 import re
 import sqlite3
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -21,11 +22,14 @@ from fedeffect.site.decisions.membership import node_name, reconcile
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
+from fedeffect.site.loading.loader import Loader
+from fedeffect.site.loading.manifest import Manifest
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.link import AlreadyRunning, open_gate
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.site.release.witness import Witness
+from fedeffect.site.tasks.pins import Pins
 from fedeffect.study.model import Question
 from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire.committee import Committee
@@ -37,6 +41,7 @@ __all__ = [
     "HeldStudy",
     "LogBroken",
     "LogEntry",
+    "Manifest",
     "NodeSilent",
     "NotFound",
     "accept_coordinators",
@@ -47,6 +52,7 @@ __all__ = [
     "in_words",
     "is_unheard_of",
     "policy_in_force",
+    "refresh",
     "reject",
     "rejoin",
     "release_log",
@@ -70,6 +76,30 @@ class NodeSilent(Exception):
 
 class NotFound(ValueError):
     """The site has no such study or message."""
+
+
+def refresh(home: Path, rows: Mapping[str, int] | None = None) -> Manifest:
+    """Loads the source, which the hospital thereby says is whole. A running node then follows.
+
+    `rows` is what the export should hold: the count of each OMOP table by its name, or a flat table's by "".
+    """
+    site = _site(home)
+    if site.data.exists() and site.data.stat().st_uid != os.geteuid():
+        raise HomeError(f"Run this as the owner of {site.data}, or the site could not use what is loaded.")
+    decisions = BookStore(site)
+    if decisions.is_withdrawn():
+        raise HomeError("This site has withdrawn, so it keeps no copy of its source.")
+    loader = Loader(site, decisions.coming_policy)
+    try:
+        manifest = loader.refresh(rows)
+    finally:
+        if decisions.is_withdrawn():
+            drop_copies(site)
+    with suppress(HomeError, DatabaseDamaged):  # a site need not have been enrolled yet
+        if not _is_running(site):  # or the node deletes the earlier copies
+            with _database(home) as database:
+                loader.prune(Pins(database, loader, site.pins_folder).versions())
+    return manifest
 
 
 def release_log(home: Path) -> list[LogEntry]:

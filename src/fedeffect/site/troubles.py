@@ -5,7 +5,7 @@ import sqlite3
 
 import msgspec
 
-from fedeffect.data.sources.source import TableError, Unreadable
+from fedeffect.data.sources.source import NotRefreshed, TableError, Unreadable
 from fedeffect.site.access.policy import PolicyError
 from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire import api
@@ -28,7 +28,9 @@ TROUBLE = (Unreachable, Rejected, PolicyError, msgspec.DecodeError, *PASSING_FAU
 
 def lasting_reason(error: BaseException) -> str | None:
     """What to tell a study of a table that no waiting will mend."""
-    if isinstance(error, Unreadable) and error.is_lasting:
+    if (isinstance(error, Unreadable) and error.is_lasting) or (
+        isinstance(error, NotRefreshed) and error.reason
+    ):
         return f"{error.reason} `fedeffect site check` at the hospital says more."
     return None
 
@@ -42,6 +44,8 @@ def trouble_of(error: BaseException) -> api.Trouble | None:
         return "machine"
     if isinstance(error, PolicyError):
         return "policy"
+    if isinstance(error, NotRefreshed):
+        return "not_refreshed"
     if isinstance(error, TableError):
         return "table"
     return "disk" if isinstance(error, PASSING_FAULTS) else None

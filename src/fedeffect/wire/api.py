@@ -8,7 +8,7 @@ from msgspec import Meta
 State = Literal["pending", "published", "failed", "cancelled"]
 MemberState = Literal[State, "unsubmitted"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
-Trouble = Literal["table", "disk_full", "disk", "policy", "machine", "unconfirmed"]
+Trouble = Literal["table", "not_refreshed", "disk_full", "disk", "policy", "machine", "unconfirmed"]
 
 PROTOCOL = 7
 """The version of the rounds' messages. A release raises it if the one before could refuse or misread them.

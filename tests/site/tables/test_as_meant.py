@@ -16,6 +16,7 @@ from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.tables import faults, snapshots
 from fedeffect.site.troubles import lasting_reason
 from fedeffect.study.parse import parse_study
+from tests.site.loading.homes import Site
 from tests.site.tables.test_dates import matches
 from tests.site.tables.test_snapshots import snapshot_of
 
@@ -153,18 +154,6 @@ def test_infinity_comes_after_every_date(tmp_path, kind):
     assert [matches(table, text) for text in ("ended > '2030-01-01'", "ended < '1900-01-01'")] == [1, 1]
 
 
-@pytest.mark.parametrize("left", ["year=2", "year=2/_temporary/0", "year=2/.hive-staging", "_temporary/0"])
-def test_a_partition_that_is_being_written_is_waited_for(tmp_path, left):
-    for folder in ("year=1", left):
-        (tmp_path / "t" / folder).mkdir(parents=True)
-    pd.DataFrame({"age": ROWS}).to_parquet(tmp_path / "t/year=1/0.parquet")
-    with pytest.raises(TableError, match="unfinished partition") as raised:
-        snapshot_of(tmp_path / "t")
-    assert not isinstance(raised.value, Unreadable)
-    (tmp_path / "t" / ("year=2" if "=" in left else "") / "_SUCCESS").touch()
-    assert snapshot_of(tmp_path / "t").rows == len(ROWS)
-
-
 def test_an_unreadable_file_is_read_once_and_lasts_only_when_it_has_stopped_changing(tmp_path, monkeypatch):
     def reason():
         with pytest.raises(Unreadable, match="Row 3") as raised:
@@ -172,7 +161,7 @@ def test_an_unreadable_file_is_read_once_and_lasts_only_when_it_has_stopped_chan
         return lasting_reason(raised.value)
 
     (path := tmp_path / "t.csv").write_text("age,sex\n70,f\n71,m,x\n72,f\n")
-    site = snapshots.Snapshots(tmp_path / "snapshots", Source(path=str(path)))
+    site = Site(tmp_path, Source(path=str(path)), is_refreshed=False).loader
     assert reason() is None
     with monkeypatch.context() as patched:
         patched.delattr(snapshots, "ingest")

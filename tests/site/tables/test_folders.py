@@ -201,23 +201,6 @@ def export(folder, *runs):
     return folder
 
 
-@pytest.mark.parametrize("width", [3, 20])
-@pytest.mark.parametrize("apart", [{"quarter": 2}, {"patient_id": range(4000, 8000)}])
-@pytest.mark.parametrize("is_repeat", [False, True])
-def test_like_rows_with_events_of_their_own_are_no_second_export(tmp_path, is_repeat, apart, width):
-    first = people(width).assign(quarter=1, fell=falls(1))
-    second = first.assign(**apart, fell=falls(2) | (first.fell & is_repeat))
-    with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
-        assert snapshot_of(export(tmp_path / "t", first, second)).rows == 8000
-
-
-def test_a_hospital_may_accept_runs_that_look_repeated(tmp_path):
-    folder = export(tmp_path / "t", people().assign(quarter=1), people().assign(quarter=2))
-    with pytest.raises(TableError, match="repeated parts"):
-        snapshot_of(folder)
-    assert snapshot_of(folder, accept=("repeated parts",)).rows == 8000
-
-
 def test_a_shuffled_second_export_is_known_however_long(tmp_path):
     rows = pd.DataFrame({"charges": np.random.default_rng(0).random(700_000), "campus": "main"})
     with pytest.raises(TableError, match="exported twice"):
@@ -247,12 +230,6 @@ def test_an_empty_file_is_called_empty(tmp_path, text):
         snapshot_of(tmp_path / "t.csv")
 
 
-def test_a_year_of_monthly_rows_of_the_same_patients_is_read(tmp_path):
-    rows, rng = people().assign(patient_id=[f"p{at}" for at in range(4000)]), np.random.default_rng(1)
-    months = (rows.assign(month=month, fell=rng.random(4000) < 0.15) for month in range(12))
-    assert snapshot_of(export(tmp_path / "t", *months)).rows == 48_000
-
-
 @pytest.mark.parametrize("name", ["PERSON.xlsx", "2026/person.dat", "export.sqlite", "tables.tar.gz"])
 def test_a_folder_of_tables_in_any_format_is_not_left_out_in_silence(tmp_path, name):
     part(tmp_path / "north.parquet", 80)
@@ -273,3 +250,30 @@ def test_a_folder_with_no_table_is_named_unless_it_is_a_home(tmp_path):
         ["north"],
         [tmp_path / "link", tmp_path / "mount"],
     )
+
+
+@pytest.mark.parametrize("width", [3, 20])
+@pytest.mark.parametrize("apart", [{"quarter": 2}, {"patient_id": range(4000, 8000)}])
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_runs_that_repeat_most_rows_are_read_once_the_hospital_says_so(tmp_path, is_repeat, apart, width):
+    """W68: a next quarter and a second export in which a passing state has moved have the same rows."""
+    first = people(width).assign(quarter=1, fell=falls(1))
+    folder = export(tmp_path / "t", first, first.assign(**apart, fell=falls(2) | (first.fell & is_repeat)))
+    with pytest.raises(TableError, match="exported twice"):
+        snapshot_of(folder)
+    assert snapshot_of(folder, accept=("repeated parts",)).rows == 8000
+
+
+def test_a_year_of_monthly_rows_of_the_same_patients_is_read(tmp_path):
+    rows, rng = people().assign(patient_id=[f"p{at}" for at in range(4000)]), np.random.default_rng(1)
+    months = (rows.assign(month=month, lab_0=rng.integers(0, 90, 4000)) for month in range(12))
+    assert snapshot_of(export(tmp_path / "t", *months)).rows == 48_000
+
+
+def test_a_partition_may_be_empty_but_a_job_that_was_left_unfinished_is_named(tmp_path):
+    part(tmp_path / "t/year=1/0.parquet", 80)
+    (tmp_path / "t/year=2").mkdir()
+    assert snapshot_of(tmp_path / "t").rows == 1
+    part(tmp_path / "t/year=2/_temporary/0/task/0.parquet", 70)
+    with pytest.raises(TableError, match="_temporary is left over"):
+        snapshot_of(tmp_path / "t")

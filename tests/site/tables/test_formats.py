@@ -315,3 +315,9 @@ def test_a_code_for_a_blank_may_have_an_exponent(tmp_path):
         write_parquet(tmp_path / "a.parquet", {"age": [1, 2], "x": [1e30, 4]}), missing=("1E30",)
     )
     assert matches(table, "x IS NULL") == 1
+
+
+def test_a_stata_table_of_flags_may_end_in_rows_of_zeros(tmp_path):
+    flags = [1.0] * 100 + [0.0] * 900
+    pyreadstat.write_dta(pd.DataFrame({"treated": flags, "died": flags}), tmp_path / "t.dta", version=10)
+    assert snapshot_of(tmp_path / "t.dta").rows == 1000

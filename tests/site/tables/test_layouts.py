@@ -30,7 +30,8 @@ from fedeffect.support.checked import Damaged
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 STORED = Path(__file__).parents[2] / "fixtures" / "snapshots"
-"""Releases 0.1.0 to 0.3.0 wrote layouts 1 to 3, the first two from table.csv. Never write them again."""
+"""Releases 0.1.0 to 0.3.0 wrote layouts 1 to 3, and 0.6.0 layout 5. All but 3 are of table.csv. Never write
+them again."""
 
 
 def assert_same_rows(ours, theirs):
@@ -69,7 +70,7 @@ def stored_snapshot(tmp_path, layout):
     return shutil.copytree(folder, tmp_path / "snapshots" / folder.name)
 
 
-@pytest.mark.parametrize("layout", [1, 2])
+@pytest.mark.parametrize("layout", [1, 2, 5])
 def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, layout):
     version = stored_snapshot(tmp_path, layout).name
     snapshots, pins = upgraded_site(tmp_path, version)
@@ -77,7 +78,7 @@ def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, 
         pins.snapshot(SimpleNamespace(study="s", pin=token("s", version), submitted=0)),
         snapshots.current(),
     )
-    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 5)
+    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 6)
     assert_same_rows(*map(with_ties_sorted, (pinned, fresh)))
     assert pins.snapshot(SimpleNamespace(study="s", pin=None, submitted=0)).version == fresh.version
 

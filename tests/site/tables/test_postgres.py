@@ -5,9 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
-from contextlib import nullcontext
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -17,9 +15,9 @@ from fedeffect.data.sources.postgres import _with_timeouts
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.planning.planner import first_step
 from fedeffect.site.tables import snapshots as building
-from fedeffect.site.tables import watch
 from fedeffect.site.tables.snapshots import Snapshots
 from tests.site.harness import Hospital, question, until
+from tests.site.loading.homes import Site
 
 dbapi = pytest.importorskip("adbc_driver_postgresql.dbapi")
 INITDB = shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb"), default=None)
@@ -93,14 +91,6 @@ def test_a_changed_row_makes_a_new_version(server, tmp_path):
     assert snapshots.current() is before
     execute(server, "UPDATE stays SET age = 100 WHERE age = 1")
     assert snapshots.current().read("age", 0, 99).max() == 100
-
-
-def test_housekeeping_does_not_run_the_query_but_a_new_study_does(server, tmp_path):
-    execute(server, "CREATE TABLE visits AS SELECT generate_series(1, 99) AS age, interval '3 days' AS stay")
-    snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM visits"))
-    assert list(snapshots.recent().problems) == ["stay"]
-    execute(server, "DELETE FROM visits WHERE age > 50")
-    assert (snapshots.recent().rows, snapshots.current().rows, snapshots.recent().rows) == (99, 50, 50)
 
 
 def test_each_type_is_read_as_it_is_shown(server, tmp_path):
@@ -272,7 +262,7 @@ async def test_a_slow_query_holds_up_no_begun_study(server, tmp_path, for_a_stud
     query = "SELECT slow.* FROM slow, (SELECT pg_sleep(seconds) FROM delay) delayed"
     async with Hospital(tmp_path) as site:
         site.home.settings_file.write_text(f"[source]\npostgres = '{server}'\nquery = '{query}'\n")
-        site.start("" if for_a_study else "import fedeffect.site.tables.snapshots as s; s.QUERY_EVERY_S = 1")
+        site.start("" if for_a_study else "import fedeffect.site.loading.loader as s; s.QUERY_EVERY_S = 1")
         first = await site.script.ask("s", first_step(question()))
         execute(server, "UPDATE delay SET seconds = 600")
         if for_a_study:
@@ -297,15 +287,6 @@ def test_the_timeouts_go_after_a_password_with_a_question_mark(own):
     address = _with_timeouts(f"postgresql://reader:why?not@db/records{own}")
     assert address.startswith("postgresql://reader:why?not@db/records?connect_timeout=10&")
     assert address.endswith(own[1:])
-
-
-def test_the_codes_that_a_site_registers_follow_a_reload(server, tmp_path):
-    execute(server, "CREATE TABLE reloaded AS SELECT 'male' AS sex")
-    snapshots = Snapshots(tmp_path, Source(postgres=server, query="SELECT * FROM reloaded"))
-    snapshots.current()
-    execute(server, "INSERT INTO reloaded VALUES ('other')")
-    snapshots.check_if_due(nullcontext)
-    assert "other" in snapshots.recent().read("sex", 0, 9).levels
 
 
 EXTREMES = {
@@ -355,18 +336,6 @@ def test_a_wider_query_is_refused_by_its_limit(server, tmp_path, columns):
         Snapshots(tmp_path, wide(server, columns)).current()
 
 
-def test_a_new_query_is_run_at_once_and_a_broken_one_offers_no_old_rows(server, tmp_path):
-    stated = [Source(postgres=server, query="SELECT generate_series(1, 99) AS age")]
-    snapshots = Snapshots(tmp_path, lambda: stated[-1])
-    assert snapshots.recent().rows == 99
-    stated.append(Source(postgres=server, query="SELECT generate_series(1, 50) AS age"))
-    assert snapshots.recent().rows == 50
-    stated.append(Source(postgres=server, query="SELECT * FROM misspelt"))
-    for _ in range(2):
-        with pytest.raises(TableError, match="misspelt"):
-            snapshots.recent()
-
-
 def test_a_declared_numeric_identifier_keeps_its_digits(server, tmp_path):
     query = "SELECT 1e18 + generate_series(0, 199) / 2 AS chi, 1 AS age"
     table = Snapshots(tmp_path, Source(postgres=server, query=query, identifier="CHI")).current()
@@ -407,36 +376,4 @@ def test_a_partition_that_is_reloaded_as_the_read_begins_is_not_lost(
         return columns(*arguments)
 
     monkeypatch.setattr(postgres, "_columns", meanwhile)
-    assert Snapshots(tmp_path, Source(postgres=server, query=f"TABLE {name}")).current().rows == 100
-
-
-@pytest.mark.parametrize(
-    ("is_written", "every_s", "queries"),
-    [(False, 1, range(1, 2)), (True, 1, range(1, 2)), (True, 30, range(24, 36))],
-)
-def test_watching_adds_few_queries_in_a_day(monkeypatch, is_written, every_s, queries):
-    watcher, run_at = watch.Watch(), []
-    monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: now))
-    monkeypatch.setattr(postgres, "writes", lambda _: now // every_s * is_written)
-    for now in range(86_400):
-        watcher.look(None, lambda now=now: run_at.append(now) or is_written, 3600)
-    assert len(run_at) in queries
-
-
-def looks_around_a_reload(monkeypatch, batch_s):
-    """When the query is run, from the start of a reload that takes 90 s."""
-    watcher, run_at = watch.Watch(), []
-    monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: now))
-    monkeypatch.setattr(postgres, "writes", lambda _: min(max(now, 0), 90) // batch_s)
-    for now in range(-60, 600):
-        watcher.look(None, lambda now=now: run_at.append(now) or now > 0, 3600)
-    return [each for each in run_at if each > 0]
-
-
-def test_a_reload_in_batches_is_registered_once_it_has_ended(monkeypatch):
-    assert looks_around_a_reload(monkeypatch, 1) == [95]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R9: a long pause looks like the end")
-def test_a_reload_in_slow_batches_is_not_registered_half_way(monkeypatch):
-    assert min(looks_around_a_reload(monkeypatch, 30)) >= 90
+    assert Site(tmp_path, Source(postgres=server, query=f"TABLE {name}")).loader.current().rows == 100

@@ -197,7 +197,7 @@ def test_a_replaced_table_leaves_the_pinned_version_until_it_is_pruned(tmp_path)
     old = snapshots.current()
     write_parquet(path, patients(200))
     assert (snapshots.current().rows, snapshots.open(old.version).rows) == (200, 300)
-    snapshots.prune([])
+    snapshots.prune([snapshots.current().version])
     assert snapshots.open(old.version) is None
     assert snapshots.current().rows == 200
 

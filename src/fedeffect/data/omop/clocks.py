@@ -1,6 +1,6 @@
 """Decides how each column of dates in an OMOP table is read, or asks the hospital."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -24,13 +24,14 @@ def tallies(table: CdmTable, spelling: Spelling) -> dict[str, Tally]:
     return {column: Tally(spelling.reading(column)) for column in dated}
 
 
-def count(tally: Tally, stored: Any, spelling: Spelling, repeats: Any = None) -> None:
-    """With `repeats`, each stored cell stands for so many."""
+def count(tally: Tally, stored: Any, spelling: Spelling) -> None:
+    """Unless no zone is in question."""
+    if pa.types.is_date(stored.type) or (tally.has_unzoned and tally.is_empty):
+        return
     with suppress(*cells.UNREADABLE):  # which its reader will explain
         stored = stored.dictionary_decode() if pa.types.is_dictionary(stored.type) else stored
         stored = stored.cast(pa.string()) if cells.is_string(stored.type) else stored
-        if repeats is None:
-            stored, repeats = pc.value_counts(stored).flatten()
+        stored, repeats = pc.value_counts(stored).flatten()
         if cells.is_string(stored.type):
             stored = cells.blanked(stored, [*USUAL_BLANKS, *spelling.missing])
         written = zones.Moments(cells.as_dates(stored, spelling.date_order), zones.offsets(stored))
@@ -40,13 +41,13 @@ def count(tally: Tally, stored: Any, spelling: Spelling, repeats: Any = None) ->
 def readings(
     table: CdmTable,
     parts: Sequence[Mapping[str, Tally]],
-    everywhere: Callable[[], Iterable[Tally]],
+    everywhere: Iterable[Tally],
     where: object,
 ) -> list[Readings]:
     """For each part of a table. One that cannot tell by itself, as a day's file cannot, goes by the rest."""
 
     def known_zones() -> Iterator[str]:
-        for tally in everywhere():
+        for tally in everywhere:
             yield from weigh(tally).reading.date_zones
 
     found: list[Readings] = [{} for _ in parts]

@@ -1,6 +1,6 @@
 """Turns a design and a site's OMOP tables into the files of a `StoredCohort`."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import accounts, cdm, opening, records, sources, vocabulary
+from fedeffect.data.omop import accounts, cdm, opening, records, vocabulary
 from fedeffect.data.omop.ancestors import write_history
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
@@ -17,7 +17,7 @@ from fedeffect.data.omop.matches import find_matches, find_other_matches
 from fedeffect.data.omop.patients import EXPOSED, find_patients
 from fedeffect.data.omop.people import count_people
 from fedeffect.data.omop.shelf import Shelf
-from fedeffect.data.omop.strays import check_strays
+from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.timeline import look_over
 from fedeffect.data.sources.source import Source
@@ -39,15 +39,14 @@ def compile_cohort(
     folder: Path,
     shelf: Shelf | None = None,
     copies: bool = False,
-    check: Callable[[Engine, Tables], None] = lambda engine, tables: None,
-) -> object | None:
-    """Fills a folder, and gives the tables' state. The same rows give the same files, in any order or format.
+    store: Store | None = None,
+) -> None:
+    """Fills a folder from the source's `store`, or loads one. The same rows always give the same files.
 
     Raises `Unusable` without the sets of the arms, main outcome or censoring; `TableError` for faulty tables.
     """
-    with opening.opened(source, allowance, folder / "spill", shelf, copies) as (engine, tables):
-        check(engine, tables)
-        check_strays(engine, tables, source, access)
+    with opening.opened(store or source, allowance, folder / "spill", shelf, copies) as (engine, tables):
+        tables.store.check(access)
         resolved = vocabulary.resolve(engine, tables, design, access)
         find_matches(engine, tables, design, resolved)
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
@@ -101,11 +100,10 @@ def compile_cohort(
         members=dict(zip(resolved.members, pairwise(edges), strict=True)),
         problems=resolved.problems,
         provenance=provenance,
-        extract_date=sources.extract_date(source),
+        extract_date=source.extract_date or tables.store.index.written,
         rules=RULES,
     )
     checked.write(folder / "manifest", [msgspec.json.encode(manifest)])
-    return tables.state
 
 
 def _measurement_names(engine: Engine, tables: Tables, stored: Iterable[str]) -> dict[str, str]:

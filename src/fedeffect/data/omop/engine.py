@@ -19,6 +19,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.support import checkpoints
+from fedeffect.support.checked import Damaged
 
 T = TypeVar("T")
 
@@ -91,8 +92,8 @@ class Engine:
         )
         self._connection.unregister("given")
 
-    def watched(self, work: Callable[[], T], interrupt: Callable[[], None] | None = None) -> T:
-        """Interrupts the work if it is no longer wanted. By default the work is a query of this engine."""
+    def watched(self, work: Callable[[], T]) -> T:
+        """Interrupts this engine's query if it is no longer wanted."""
         result = self._runner.submit(work)
         try:
             while not wait([result], _LOOK_EVERY_S).done:
@@ -100,7 +101,7 @@ class Engine:
                 self.check_disk()
         finally:
             while not result.done():
-                (interrupt or self._connection.interrupt)()
+                self._connection.interrupt()
                 wait([result], _LOOK_EVERY_S)
         return result.result()
 
@@ -165,7 +166,7 @@ def _explained(error: Exception) -> Exception:
         return TableError(_NO_DISK)
     if "Out of Memory Error" in words:
         return checkpoints.OverLimit()
-    if isinstance(error, OSError) and (error.errno or "[libpq]" in words):
+    if isinstance(error, Damaged) or (isinstance(error, OSError) and error.errno):
         return error
     is_in_bytes = isinstance(error, duckdb.ProgrammingError | duckdb.DataError) or type(error) is duckdb.Error
     return (Unreadable if is_in_bytes else TableError)(

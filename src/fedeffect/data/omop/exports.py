@@ -3,13 +3,41 @@
 Names, formats, the order of rows and their own ids can all change from one export to the next.
 """
 
+from collections.abc import Sequence
+from pathlib import Path
+
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.store import Store
+from fedeffect.data.omop.tables import Tables
+from fedeffect.data.sources.source import Unreadable
+from fedeffect.study.spelling import some_of
 
 _PEOPLE, _LEAST_REPEATED = 1000, 20  # judgements
+_MOST_NAMED = 3  # files in a message
 
 
-def is_repeated(engine: Engine, table: CdmTable, part: str, whole: str) -> bool:
+def check_one_export(engine: Engine, store: Store, table: CdmTable, places: Sequence[Path]) -> None:
+    """If there are two, the oldest or the newest file is mostly repeated by others.
+
+    `places` has the source's file for each of the store's.
+    """
+    filled = {place: file for place, file in zip(places, store.files(table), strict=True) if file.rows}
+    if len(filled) < 2 or "person" not in table.fields:
+        return
+    by_age = sorted(filled, key=lambda place: place.stat().st_mtime_ns)
+    for place in (by_age[0], by_age[-1]):
+        part = Tables(store.only({table.name: (filled[place],)}))
+        if _is_repeated(engine, table, part.read(table), Tables(store).read(table)):
+            others = some_of((str(each) for each in by_age if each != place), _MOST_NAMED)
+            raise Unreadable(
+                f"Most records of {place} are also in {others}, as if one were an earlier export. "
+                'Move that out. If all are current, add `accept = ["repeated parts"]` to [source].',
+                reason=f"The site's table {table.name} seems to hold two exports.",
+            )
+
+
+def _is_repeated(engine: Engine, table: CdmTable, part: str, whole: str) -> bool:
     """Whether most records of the relation `part` are in the rest of the `whole` too, for a sample of people.
 
     One that the part itself repeats says nothing, since a split may put some of its repeats anywhere.

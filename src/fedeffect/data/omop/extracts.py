@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine, quoted
 from fedeffect.data.omop.shelf import Extract, Parts, Shelf
-from fedeffect.data.omop.tables import Among, Store, Tables
+from fedeffect.data.omop.store import Store
+from fedeffect.data.omop.tables import Among, Tables
 
-LEAST_BYTES = 4 << 20  # a smaller table is read as quickly as a copy is opened
+LEAST_ROWS = 1 << 18  # a smaller table is read as quickly as a copy is opened
 MOST_SHARE = 0.15
 """Of the people. Copying more of their records costs more than scanning Parquet again."""
 _DISK_SHARE = 0.25  # of `disk_mb`; a judgement
@@ -32,11 +33,7 @@ class Extracts(Tables):
         self.counts = shelf.counts
 
     def read(self, table: cdm.CdmTable, among: Among | None = None) -> str:
-        if (
-            among is None
-            or table not in cdm.EVENTS.values()
-            or sum(self.parts(table).values()) <= LEAST_BYTES
-        ):
+        if among is None or table not in cdm.EVENTS.values() or sum(self.parts(table).values()) <= LEAST_ROWS:
             return super().read(table, among)
         parts = self.parts(table)
         column = table.name, among.field
@@ -45,8 +42,7 @@ class Extracts(Tables):
         for extract in extracts:
             ids = ids[~np.isin(ids, extract.ids)]
         if len(ids) or not extracts:
-            is_scan_quick = among.field == "person" and self._store.is_columnar(table)
-            if not self._copies or (is_scan_quick and self._are_many(len(ids))):
+            if not self._copies or (among.field == "person" and self._are_many(len(ids))):
                 return super().read(table, among)
             extracts.append(self._made(table, Extract(column, ids, parts, _new_name())))
         queries = []
@@ -76,7 +72,8 @@ class Extracts(Tables):
         self._engine.run(f"ATTACH IF NOT EXISTS {file} AS {extract.name} (READ_ONLY)")
         rows = f"FROM {extract.name}.events"
         if added := parts.keys() - extract.parts.keys():
-            newer = Tables(self._store.only(table, added))
+            files = tuple(file for file in self.store.files(table) if (file.name, file.checksum) in added)
+            newer = Tables(self.store.only({table.name: files}))
             rows += f" UNION ALL FROM {newer.read(table, self._among(extract))}"
         return rows
 

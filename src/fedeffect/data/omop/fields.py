@@ -61,6 +61,11 @@ class Spelling(NamedTuple):
         return zones.Reading(self.time_zone, dict(self.times).get(column), self.is_from_server)
 
 
+def schema(table: CdmTable) -> Any:
+    """Of what `typed` gives."""
+    return pa.schema({name: _TYPES[field.kind] for name, field in table.fields.items()})
+
+
 def check_columns(table: CdmTable, columns: Collection[str], where: object) -> None:
     for field in table.fields.values():
         if not field.is_optional and field.column not in columns:

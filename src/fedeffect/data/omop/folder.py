@@ -35,7 +35,7 @@ _NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  #
 _ARCHIVES = {"zip", "7z", "bz2", "xz", "zst", "lz4", "gz", "tar", "tgz"}
 _OTHER_FORMATS = {"xls", "xlsx", "sas7bdat", "xpt", "dta", "sav", "rds", "feather", "orc", "avro"}
 _DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
-_MOST_FOLDERS, _LOOKED_INTO = 100, 50  # other folders, and files in each, since a site asks every few seconds
+_MOST_FOLDERS, _LOOKED_INTO = 100, 50  # other folders, and files in each; judgements
 
 
 class Stray(NamedTuple):
@@ -85,10 +85,8 @@ def strays(folder: Path, tables: dict[str, list[Path]]) -> list[Stray]:
 
 
 def signature(folder: Path) -> list[Stamp]:
-    """A value that changes whenever the tables' rows may have, or what lies beside them."""
-    tables = table_files(folder)
-    read = [stamp(file) for files in tables.values() for file in files]
-    return read + [stray.version for stray in strays(folder, tables)]
+    """A value that changes whenever the tables' rows may have."""
+    return [stamp(file) for files in table_files(folder).values() for file in files]
 
 
 def _others(folder: Path, read: set[str]) -> Iterator[Path]:

@@ -5,7 +5,6 @@ import datetime
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 
-from fedeffect.data.sources.source import Verdict
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain, Provenance
 
@@ -44,7 +43,7 @@ class Problem(Struct, frozen=True):
     is_denied: bool = False
 
 
-class Unusable(Verdict):
+class Unusable(Exception):
     """A study needs a concept set that has a problem."""
 
     def __init__(self, problem: Problem) -> None:

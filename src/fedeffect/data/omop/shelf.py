@@ -17,10 +17,10 @@ from fedeffect.support.checkpoints import OverLimit
 
 T = TypeVar("T")
 Parts = Mapping[Hashable, int]
-"""A table's rows are those of its parts, which never change. Each has its size in bytes."""
+"""A table's rows are those of its parts, which never change. Each has its number of rows."""
 
 KEPT_S = 2 * 86_400  # after the last use; a judgement
-_MOST_ADDED = 0.2  # of a table's bytes, that may be newer than an extract; a judgement
+_MOST_ADDED = 0.2  # of a table's rows, that may be newer than an extract; a judgement
 _MOST_COUNTS = 50_000
 
 

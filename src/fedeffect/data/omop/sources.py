@@ -1,6 +1,5 @@
 """Whether a source is OMOP tables, and whether they have changed. None of this loads the engine."""
 
-import datetime
 from pathlib import Path
 from typing import Any
 
@@ -49,14 +48,6 @@ def schema_state(cursor: Any, source: Source) -> tuple[str, ...] | None:
     return next(map(tuple, cursor.fetchall()), None)
 
 
-def key_of(state: object | None, *others: object) -> str | None:
-    """Under which to keep what was worked out from that state of the tables. None if it may not be kept."""
-    return None if state is None else sha256(canonical_json([state, *others]))
-
-
-def extract_date(source: Source) -> datetime.date:
-    if source.postgres:
-        return source.extract_date or datetime.date.today()
-    tables = folder.table_files(existing(source))
-    changed_ns = max(file.stat().st_mtime_ns for files in tables.values() for file in files)
-    return source.extract_date or datetime.date.fromtimestamp(changed_ns / 1e9)
+def key_of(*inputs: object) -> str:
+    """Under which to keep what was worked out from these."""
+    return sha256(canonical_json(inputs))

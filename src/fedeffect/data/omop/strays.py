@@ -1,6 +1,6 @@
 """Asks about a file that is not read, if it has records that its table lacks and that a study could miss.
 
-So a backup, a raw export, an analyst's extract or another database may lie anywhere, under any name.
+So a copy, an analyst's extract or another database may lie anywhere, under any name.
 """
 
 import csv
@@ -17,17 +17,13 @@ import pyarrow as pa
 
 from fedeffect.data.omop import cdm, fields, folder, glimpses
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.files import Part
+from fedeffect.data.omop.files import FileReader
 from fedeffect.data.omop.folder import Stray
-from fedeffect.data.omop.manifest import Access
-from fedeffect.data.omop.sources import key_of
 from fedeffect.data.omop.tables import Among, Tables
-from fedeffect.data.sources.files import existing, stamp
-from fedeffect.data.sources.folders import partition
+from fedeffect.data.sources.files import existing
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, Source, TableError, is_text
 
 _ROWS, _BYTES = 1 << 16, 1 << 23  # that are read of a file, unless it is alongside its table
-_LEAST_REPEATED = 0.75  # of an earlier version's records; the rest may have been corrected since
 _HARMLESS_SHARE, _HARMLESS_RECORDS = 0.01, 10  # of a concept's records, and in all; judgements
 
 
@@ -36,47 +32,39 @@ class _Compared(NamedTuple):
 
     records: int = 0
     matched: int = 0  # that its table has too
-    of_patients: int = 0  # whose person the site knows
 
 
-def check_strays(engine: Engine, tables: Tables, source: Source, access: Access) -> None:
-    key = key_of(tables.state, "strays", source, access)
-    if source.postgres or key in tables.counts:
-        return
-    strays = folder.strays(existing(source), folder.table_files(existing(source)))
+def find(source: Source) -> list[Stray]:
+    return folder.strays(existing(source), folder.table_files(existing(source)))
+
+
+def of_this_database(engine: Engine, tables: Tables, strays: list[Stray], source: Source) -> list[Stray]:
+    """Without any folder or archive that holds other people, or other dates."""
     whole = set.intersection(
         *({each.top for each in strays if each.table == table.name} for table in (cdm.PERSON, cdm.PERIOD))
     )
-    for table in (cdm.PERSON, cdm.PERIOD):  # other people, or other dates, make another database
+    for table in (cdm.PERSON, cdm.PERIOD):
         own = [each for each in strays if each.table == table.name and each.top in whole]
-        for stray, found in zip(own, _compare(engine, tables, table, own, source), strict=True):
-            if 2 * found.matched < found.records:
-                strays = [each for each in strays if each.top != stray.top]
-    for table in (cdm.PERSON, cdm.PERIOD, cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)):
-        if own := [each for each in strays if each.table == table.name]:
-            _check(engine, tables, table, own, source)
-    tables.counts[key] = True
+        with suppress(TableError):  # which `check` raises again
+            for stray, found in zip(own, _compare(engine, tables, table, own, source), strict=True):
+                if 2 * found.matched < found.records:
+                    strays = [each for each in strays if each.top != stray.top]
+    return strays
 
 
-def _check(engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stray], source: Source) -> None:
-    """One that mostly repeats the table is an earlier version, unless it is alongside and larger."""
+def check(engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stray], source: Source) -> None:
+    """A file is judged by what it would add to each concept, however much else it repeats."""
+    if not (strays := [each for each in strays if each.table == table.name]):
+        return
     compared = _compare(engine, tables, table, strays, source)
     held = _records(table, tables.scan(table, None))
-    [(rows,)] = engine.rows(f"SELECT count(*) FROM {held}")
-    parts = [
-        at
-        for at, (stray, found) in enumerate(zip(strays, compared, strict=True))
-        if found.matched < _LEAST_REPEATED * found.of_patients
-        or (stray.is_alongside and found.records > rows)
-    ]
     missed = engine.rows(
         f"""SELECT sum(added), min(stray) FROM (
             SELECT concept, count(*) AS added, min(stray) AS stray FROM compared
-            WHERE list_contains($parts::BIGINT[], stray) AND is_known AND NOT is_matched GROUP BY concept
+            WHERE is_known AND NOT is_matched GROUP BY concept
         ) LEFT JOIN (SELECT concept, count(*) AS kept FROM {held} GROUP BY concept) USING (concept)
         WHERE added > $share * coalesce(kept, 0) HAVING sum(added) > {_HARMLESS_RECORDS}""",
-        parts=parts,
-        share=0 if sum(compared[at].records for at in parts) > _ROWS / 8 else _HARMLESS_SHARE,  # a sample
+        share=0 if sum(each.records for each in compared) > _ROWS / 8 else _HARMLESS_SHARE,  # a sample
     )
     for _, at in missed:
         raise folder.misplaced(table.name, Path(strays[at].version.path))
@@ -99,13 +87,15 @@ def _compare(
         engine.append("strayed", rows.append_column("stray", pa.repeat(at, len(rows))))
         return len(rows)
 
+    engine.run("DROP TABLE IF EXISTS strayed")
     add(0, {})
     for at, stray in enumerate(strays):
-        keys = tuple(partition(Path(stray.version.path).relative_to(existing(source))).items())
-        for file in _readable(Path(stray.version.path), engine):
+        place = Path(stray.version.path)
+        for file in _readable(place, engine):
             try:
                 added = 0
-                for batch in Part(stamp(file), table.name, keys, spelling).stored():
+                for batch in FileReader(file, table, source, place).batches():
+                    fields.check_columns(table, batch, place)
                     if (added := added + add(at, batch)) >= _ROWS and not stray.is_alongside:
                         break
             except TableError:
@@ -123,7 +113,7 @@ def _compare(
         alongside=[at for at, stray in enumerate(strays) if stray.is_alongside],
     )
     engine.run("DROP TABLE strayed")
-    counts = "count(*), count(*) FILTER (is_matched), count(*) FILTER (is_known)"
+    counts = "count(*), count(*) FILTER (is_matched)"
     found = {at: rest for at, *rest in engine.rows(f"SELECT stray, {counts} FROM compared GROUP BY stray")}
     return [_Compared(*found.get(at, ())) for at in range(len(strays))]
 

@@ -50,13 +50,7 @@ class Inventory(NamedTuple):
     is_whole: bool  # the policy hides no record
 
 
-class Coverage(NamedTuple):
-    people: int  # in the sample, with a record that counts
-    share: float
-
-
 class Survey(NamedTuple):
-    coverages: dict[str, Coverage]
     inventory: Inventory
     unenforceable: dict[int, str]
     """If the policy has any such bar, the inventory may show what it forbids."""
@@ -69,9 +63,7 @@ class Fault(NamedTuple):
 
 
 def draw_sample(engine: Engine, tables: Tables) -> Sample:
-    """Leaves the tables `people` and `sampled`. Raises TableError if any table lacks a column."""
-    for table in cdm.TABLES:
-        tables.check_columns(table)
+    """Leaves the tables `people` and `sampled`."""
     engine.run(
         f"""CREATE TEMP TABLE people AS SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}
             WHERE person IS NOT NULL"""
@@ -91,25 +83,17 @@ def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
     """It scans each table once."""
     sample = draw_sample(engine, tables)
     prepare(engine, tables, access.domains)
-    dated = [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
     engine.attach_bulk(sample.sampled * _PERSON_BYTES)
     engine.run(
-        """CREATE TABLE bulk.held (source UTINYINT, row INTEGER, concept BIGINT, day INTEGER);
+        """CREATE TABLE bulk.held (row INTEGER, concept BIGINT);
         CREATE TEMP VIEW held AS FROM bulk.held"""
     )
-    for source, table in enumerate(dated):
-        concept = "concept" if source else 0
-        rows = (
-            records_of(tables, access.domains[source - 1], _SAMPLED)
-            if source
-            else tables.read(table, _SAMPLED)
-        )
+    for domain in access.domains:
         engine.run(
-            f"""INSERT INTO bulk.held SELECT {source}, row, {concept}, day
-            FROM {rows} JOIN sampled USING (person)"""
+            f"""INSERT INTO bulk.held SELECT row, concept
+            FROM {records_of(tables, domain, _SAMPLED)} JOIN sampled USING (person)"""
         )
     return Survey(
-        _coverages(engine, tables, dated, sample),
         _inventory(engine, tables, access, sample),
         unenforceable(engine, tables, access),
     )
@@ -146,35 +130,6 @@ def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -
     present = [domain for domain, table in cdm.EVENTS.items() if tables.has(table)]
     is_whole = not access.barred and set(present) <= set(access.domains)
     return Inventory(sample, [Counted(*row) for row in counted], is_whole)
-
-
-def _coverages(
-    engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable], sample: Sample
-) -> dict[str, Coverage]:
-    """For each dated table, the share of the sample's observed years that hold one of its records.
-
-    For `person` and `observation_period`, it is the share of the other's people that each has.
-    """
-    observe(engine, tables, _SAMPLED, dated)
-    [(listed, known)] = engine.rows(
-        f"""SELECT count(*), count(*) FILTER (person IN (FROM people))
-        FROM (SELECT DISTINCT person FROM {tables.read(cdm.PERIOD)})"""
-    )
-    found = {
-        cdm.PERSON.name: Coverage(known, known / max(listed, 1)),
-        cdm.PERIOD.name: Coverage(known, known / sample.people),
-    }
-    [(years,)] = engine.rows("SELECT coalesce(sum(last_day // 365 - first_day // 365 + 1), 1) FROM observed")
-    for source, table in enumerate(dated):
-        [(people, covered)] = engine.rows(
-            f"""SELECT count(DISTINCT row), count(*) FROM (
-                SELECT DISTINCT row, day // 365
-                FROM held JOIN sampled USING (row) JOIN observed USING (person)
-                WHERE source = {source} AND day BETWEEN first_day AND last_day
-            )"""
-        )
-        found[table.name] = Coverage(people, covered / years)
-    return found
 
 
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:

@@ -1,11 +1,14 @@
 """A site's OMOP tables as queries see them: the same names and types, however they were saved."""
 
-from collections.abc import Collection, Hashable
-from typing import Any, NamedTuple, Protocol
+import glob
+from collections.abc import Hashable
+from typing import Any, NamedTuple
 
 from fedeffect.data.omop.cdm import CdmTable
+from fedeffect.data.omop.engine import quoted
 from fedeffect.data.omop.fields import SQL_TYPES
 from fedeffect.data.omop.shelf import Parts
+from fedeffect.data.omop.store import Store
 
 
 class Among(NamedTuple):
@@ -15,38 +18,17 @@ class Among(NamedTuple):
     query: str
 
 
-class Store(Protocol):
-    def has(self, table: CdmTable) -> bool: ...
-
-    def columns(self, table: CdmTable) -> list[Collection[str]]:
-        """Of each part, in lower case. Raises TableError if any lacks one that the table must have."""
-
-    def relation(self, table: CdmTable, among: Among | None) -> str:
-        """The name of a relation that has the table's fields."""
-
-    def has_rows(self, table: CdmTable) -> bool: ...
-
-    def is_columnar(self, table: CdmTable) -> bool: ...
-
-    def parts(self, table: CdmTable) -> Parts: ...
-
-    def only(self, table: CdmTable, parts: Collection[Hashable]) -> "Store": ...
-
-
 class Tables:
     def __init__(self, store: Store) -> None:
-        self._store = store
-        self.state: object | None = None
-        """As `sources.state`, of the very rows that are read."""
-        self.storage: dict[str, str] = {}
-        """For each of a database's tables, a value that changes when it is truncated or replaced."""
+        self.store = store
+        self._verified: set[str] = set()
         self.counts: dict[Hashable, Any] = {}  # as `Shelf.counts`
 
     def parts(self, table: CdmTable) -> Parts:
-        return self._store.parts(table) if self.has(table) else {}
+        return {(file.name, file.checksum): file.rows for file in self.store.files(table)}
 
     def has(self, table: CdmTable, field: str | None = None) -> bool:
-        is_there = self._store.has(table)
+        is_there = table.name in self.store.index.tables
         return is_there and (field is None or any(self._parts_with(table, field)))
 
     def has_in_part(self, table: CdmTable, field: str) -> bool:
@@ -54,14 +36,10 @@ class Tables:
         return self.has(table, field) and not all(self._parts_with(table, field))
 
     def _parts_with(self, table: CdmTable, field: str) -> list[bool]:
-        return [table.fields[field].column in columns for columns in self._store.columns(table)]
+        return [table.fields[field].column in file.columns for file in self.store.files(table)]
 
     def has_rows(self, table: CdmTable) -> bool:
-        return self.has(table) and self._store.has_rows(table)
-
-    def check_columns(self, table: CdmTable) -> None:
-        if self.has(table):
-            self._store.columns(table)
+        return any(file.rows for file in self.store.files(table))
 
     def read(self, table: CdmTable, among: Among | None = None) -> str:
         """A subquery with the table's fields. A table that is absent has no rows."""
@@ -72,7 +50,11 @@ class Tables:
         if not self.has(table):
             blanks = (f"NULL::{SQL_TYPES[field.kind]} AS {name}" for name, field in table.fields.items())
             return f"(SELECT {', '.join(blanks)} WHERE false)"
-        rows = f"{self._store.relation(table, among)} stored"
+        if table.name not in self._verified:  # since DuckDB checks no page of Parquet
+            self.store.verify(self.store.files(table))
+            self._verified.add(table.name)
+        files = (quoted(glob.escape(str(self.store.folder / file.name))) for file in self.store.files(table))
+        rows = f"read_parquet([{', '.join(files)}], hive_partitioning = false) stored"
         if among:  # an inner join, so that the other columns are decoded only for the rows that match
             rows += f" JOIN (SELECT DISTINCT * FROM ({among.query})) wanted(id) ON wanted.id = {among.field}"
         return f"(SELECT stored.* FROM {rows})"

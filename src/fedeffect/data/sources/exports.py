@@ -1,6 +1,6 @@
 """Tells a second export of a flat table from rows that were added to it. The limits are judgements."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,12 +16,11 @@ from fedeffect.study.keys import text_hashes
 
 _ROWS, _COLUMNS = 1 << 18, 16  # that are held at once
 _LEAST_SHARED = 40  # different rows
-_LEAST_EXPECTED = 10  # repeated rows, for their absence to tell
 
 _Run = Sequence[Path]
 
 
-def is_repeated(earlier: _Run, later: _Run, is_identifier: Callable[[str], bool]) -> bool:
+def is_repeated(earlier: _Run, later: _Run) -> bool:
     """Whether two sets of Parquet files have far more rows in common than two sets of patients would.
 
     Their order does not count, nor does a column in which they share no value, such as a date of export.
@@ -31,16 +30,7 @@ def is_repeated(earlier: _Run, later: _Run, is_identifier: Callable[[str], bool]
         names = _names([*earlier, *later])
         stamps = _stamps(earlier[0], later[-1], names[:_COLUMNS])
         alike = _overlapping(runs, [name for name in names[:_COLUMNS] if name not in stamps])
-        if not alike or not _share_rows(_counts(runs, [*alike])):
-            return False
-        return not (any(map(is_identifier, names)) and _are_observed_afresh(runs, names, alike, stamps))
-    except (ValueError, EOFError):  # which its reader will explain
-        return False
-
-
-def has_identifier(run: _Run, is_identifier: Callable[[str], bool]) -> bool:
-    try:
-        return any(map(is_identifier, _names(run)))
+        return bool(alike) and _share_rows(_counts(runs, alike))
     except (ValueError, EOFError):  # which its reader will explain
         return False
 
@@ -53,31 +43,6 @@ def _share_rows(counts: NDArray[np.float64]) -> bool:
         return True
     # Where rows repeat, two sets of patients would differ in their counts by about 1 for each different row.
     return bool(len(more) > _LEAST_SHARED and np.mean(np.square(more - fewer) / (more + fewer)) < 0.25)
-
-
-def _are_observed_afresh(
-    runs: Sequence[_Run], names: list[str], alike: dict[str, list[Keys]], stamps: set[str]
-) -> bool:
-    """Whether one column sets the runs apart, and most of another's events are not repeated.
-
-    So it is with matched controls, or the same patients' next quarter. A second export keeps its events.
-    """
-    ours, theirs = map(_row_hashes, zip(*alike.values(), strict=True))
-    repeated = np.isin(ours, theirs).mean()
-    is_apart = is_fresh = False
-    for name in names:
-        before, after = (_head(run, [name])[name] for run in runs)
-        old, new = _hashes(before), _hashes(after)
-        if name in stamps or not np.isin(old, new).any():
-            is_apart = True
-        elif not (_counts_up(before) or _counts_up(after)):
-            values, counts = np.unique(old, return_counts=True)
-            kept = np.isin((ours + old)[old != values[counts.argmax()]], theirs + new)
-            expected = repeated * len(kept)
-            is_fresh |= bool(expected >= _LEAST_EXPECTED and kept.sum() < expected / 2)
-        if is_apart and is_fresh:
-            return True
-    return False
 
 
 def _names(files: _Run) -> list[str]:
@@ -96,15 +61,15 @@ def _stamps(oldest: Path, newest: Path, names: list[str]) -> set[str]:
     return {name for name, each in values.items() if len(each) == 2 and each[0] != each[1]}
 
 
-def _overlapping(runs: Sequence[_Run], names: list[str]) -> dict[str, list[Keys]]:
-    """Each run's first cells, in the columns that share a value and do more than number the rows."""
+def _overlapping(runs: Sequence[_Run], names: list[str]) -> list[str]:
+    """The columns that share a value and do more than number the rows."""
     heads = [_head(run, names) for run in runs]
     found = {
         name: [_hashes(head[name]) for head in heads]
         for name in names
         if all(head[name] and not _counts_up(head[name]) for head in heads)
     }
-    return {name: cells for name, cells in found.items() if np.isin(cells[0], cells[1]).any()}
+    return [name for name, cells in found.items() if np.isin(cells[0], cells[1]).any()]
 
 
 def _counts(runs: Sequence[_Run], names: list[str]) -> NDArray[np.float64]:

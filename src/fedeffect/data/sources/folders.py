@@ -5,7 +5,7 @@ import gzip
 import os
 import re
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import chain, islice
 from pathlib import Path
 from urllib.parse import unquote
@@ -30,11 +30,10 @@ def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
         raise Unreadable(f"{folder} is a link to a folder that holds it. Remove the link.")
     paths = sorted(folder.iterdir())
     shown = [path for path in paths if path.name[0] not in "._" or (path.name[0] == "_" and "=" in path.name)]
-    is_emptied = bool(within) and not shown and "=" in folder.name
-    if (is_emptied or (folder / "_temporary" / "0").is_dir()) and folder / _FINISHED not in paths:
+    if (folder / "_temporary" / "0").is_dir() and folder / _FINISHED not in paths:
         raise TableError(
-            f"{folder} seems to be an unfinished partition of the table. If nothing is writing to it, remove "
-            f"it, or put an empty file named {_FINISHED} in it."
+            f"{folder / '_temporary'} is left over from an unfinished job of Spark or Hadoop. If the table "
+            "is whole without its files, remove it."
         )
     for path in shown:
         yield from walk(path, (*within, real)) if path.is_dir() else [path]
@@ -72,9 +71,9 @@ def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQU
             )
 
 
-def check_runs(files: Sequence[Path], is_identifier: Callable[[str], bool]) -> None:
+def check_runs(files: Sequence[Path]) -> None:
     """pandas and Spark name each run's files afresh, so a second export lands beside the first."""
-    from fedeffect.data.sources.exports import has_identifier, is_repeated
+    from fedeffect.data.sources.exports import is_repeated
 
     runs: dict[Path, dict[str, list[Path]]] = {}
     for file in sorted(files, key=os.path.getmtime):
@@ -82,12 +81,10 @@ def check_runs(files: Sequence[Path], is_identifier: Callable[[str], bool]) -> N
             runs.setdefault(file.parent, {}).setdefault(run[0], []).append(file)
     for beside in islice(([*each.values()] for each in runs.values() if len(each) > 1), _MOST_COMPARED):
         # DuckDB names each file afresh, so one export may be any number of these runs.
-        # With an identifier they may be periods, which together repeat any event, and nobody counts twice.
-        is_pooled = not has_identifier(beside[-1], is_identifier)
-        cuts = sorted({1, len(beside) // 2, len(beside) - 1}) if is_pooled and len(beside) > 2 else []
+        cuts = sorted({1, len(beside) // 2, len(beside) - 1}) if len(beside) > 2 else []
         pairs = [([*chain(*beside[:cut])], [*chain(*beside[cut:])]) for cut in cuts]
         pairs += [(each, beside[-1]) for each in (beside[0], *beside[1:-1][-1:])]
-        if any(is_repeated(*pair, is_identifier) for pair in pairs):
+        if any(is_repeated(*pair) for pair in pairs):
             raise Unreadable(
                 f"Files in {beside[0][0].parent} repeat most of the rows of older ones, as when a table is "
                 "exported twice to one folder. Empty the folder, and export it once. If all its rows are "

@@ -8,7 +8,8 @@ from typing import Any
 import pyarrow as pa
 
 from fedeffect.data.sources.datetimes import WITH_OFFSET, WITHIN_TIME
-from fedeffect.data.sources.source import Source, TableError, TableLocked, Verdict, optional
+from fedeffect.data.sources.source import Source, TableError, TableLocked, optional
+from fedeffect.support.disk import NO_ROOM
 
 _TOKEN = re.compile(
     r"""(?P<idle> \s+ | ; | --[^\n]* ) | (?P<comment> /\* )
@@ -100,13 +101,6 @@ def checksum(source: Source) -> object:
         return [names, types, rows, int(total or 0) % 2**64]
 
 
-def writes(source: Source) -> object:
-    """A value that nearly always changes when anything on the server is written. It reads no table."""
-    with read_only(source) as cursor:
-        cursor.execute("SELECT txid_current_snapshot()::text")
-        return cursor.fetchall()
-
-
 def cancel() -> None:
     """Ends the queries that other threads are running."""
     for cursor in [*_running]:
@@ -156,7 +150,7 @@ def _types(cursor: Any, rows: str, columns: list[str]) -> list[tuple[str, str]]:
 
 @contextmanager
 def read_only(source: Source) -> Iterator[Any]:
-    """One moment of the database. What was read, or found wrong, counts only once this has been left."""
+    """One moment of the database. What was read counts only once this has been left."""
     driver = optional("adbc_driver_postgresql.dbapi", "postgres")
     try:
         with (
@@ -169,13 +163,10 @@ def read_only(source: Source) -> Iterator[Any]:
                     cursor.execute(statement)
                 yield cursor
                 _check_unreplaced(cursor)
-            except Verdict:
-                _check_unreplaced(cursor)
-                raise
             finally:
                 _running.discard(cursor)
     except (driver.Error, pa.ArrowException, OSError) as error:  # once rows flow, the errors are Arrow's
-        raise _failure(error) from None
+        raise error if getattr(error, "errno", None) in NO_ROOM else _failure(error) from None
 
 
 def _check_unreplaced(cursor: Any) -> None:

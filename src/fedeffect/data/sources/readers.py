@@ -103,12 +103,6 @@ def _holds_codes(source: Source, column: str) -> bool:
     return is_coded or fold(column) == identifier
 
 
-def _is_identifier(source: Source, column: str) -> bool:
-    names = [column, *(ours for ours, theirs in source.columns.items() if fold(theirs) == fold(column))]
-    declared = fold(source.identifier or IDENTIFIER)
-    return any(name == declared or identifier_names.is_sure(name) for name in map(fold, names))
-
-
 def _named(parts: Iterator[RowRange], source: Source) -> Iterator[RowRange]:
     """Refuses a table whose names are a patient's row, as when it was made from a CSV file with no header."""
     first = next(parts)
@@ -295,6 +289,6 @@ def _has_text_dictionary(chunk: Any) -> bool:
 def _parquet_folder(folder: Path, files: Sequence[Path], source: Source) -> Iterator[RowRange]:
     folders.check(folder, files)
     if "repeated parts" not in source.accept:
-        folders.check_runs(files, partial(_is_identifier, source))
+        folders.check_runs(files)
     for file in files:
         yield _ParquetFile(file, folders.partition(file.relative_to(folder)))

@@ -31,6 +31,8 @@ class TableError(ValueError):
 
     def __init__(self, message: str, private: str = "") -> None:
         super().__init__(f"{message} `fedeffect site check` says more." if private else message)
+        self.message = message
+        self.private = private
         self.in_full = f"{message} {private}".rstrip()
 
 
@@ -49,8 +51,15 @@ class Unreadable(TableError):
         """Whether the table is known to be no half-written one."""
 
 
-class Verdict(Exception):
-    """A finding about tables that were read to the end. It holds only if they were one version."""
+class NotRefreshed(TableError):
+    """The source is not what the hospital last said was whole.
+
+    If a refresh has since failed for a fault in the source's bytes, its `reason` may be released.
+    """
+
+    def __init__(self, message: str, reason: str | None = None) -> None:
+        super().__init__(message)
+        self.reason = reason
 
 
 class TableLocked(TableError):
@@ -73,6 +82,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     times: dict[str, TimesHeld] = field(default_factory=dict)
     """What a column of timestamps holds, where its cells cannot tell. Instants with no zone are in UTC."""
     extract_date: datetime.date | None = None
+    max_age_hours: float | None = None
+    """For so long after a refresh, new studies may begin on it though the source has changed."""
 
     encoding: str = "utf-8"
     separator: str | None = None
@@ -111,6 +122,8 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
                 raise ValueError('`time_zone` must name a zone, such as "Asia/Tokyo" or "UTC"') from None
         for fault in sorted({*self.accept} - {*_FAULTS}):
             raise ValueError(f"`accept`: {unknown('fault', fault, _FAULTS)}")
+        if self.max_age_hours is not None and not self.max_age_hours > 0:
+            raise ValueError("`max_age_hours` must be above 0")
         if self.decimal not in (None, ".", ","):
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:

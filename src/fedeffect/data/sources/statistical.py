@@ -10,7 +10,7 @@ from typing import Any
 import pyarrow as pa
 
 from fedeffect.data.sources.display_formats import from_sas, from_stata
-from fedeffect.data.sources.files import check_tail, unfinished
+from fedeffect.data.sources.files import unfinished
 from fedeffect.data.sources.sas_pages import SasPages
 from fedeffect.data.sources.source import Source, TableError, optional
 
@@ -39,12 +39,17 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
         _, metadata = read(io.BytesIO(_head(path)) if suffix == ".xpt" else path, metadataonly=True)
         rows = min(_MAX_BATCH_ROWS, _BATCH_CELLS // max(metadata.number_columns, 1))
         batches = {".xpt": _transported, ".sas7bdat": _paged, ".dta": _by_offset}[suffix]
-        if suffix != ".sas7bdat":  # whose pages are padded with zeros, so its last rows are looked at
-            check_tail(path, max(2 * sum(metadata.variable_storage_width.values()), _MOST_ZEROS))
+        last = max(_MOST_ZEROS // max(sum(metadata.variable_storage_width.values()), 1), 2) + 1
         formats = metadata.original_variable_types
+        zeros, has_measures = 0, False  # the rows of zeros so far that no other has followed
         for cells in batches(read, path, metadata, rows):
+            filled = _last_filled(cells)
+            zeros = len(next(iter(cells.values()), ())) - filled + (0 if filled else zeros)
+            has_measures = has_measures or any({*each} - {0, 1, None} for each in cells.values())
             arrays = {name: pa.array(each, from_pandas=True) for name, each in cells.items()}
             yield pa.record_batch({name: dated(each, formats[name] or "") for name, each in arrays.items()})
+        if zeros >= last and has_measures:  # in a table of flags, a row of zeros is a patient
+            raise unfinished(path)
     except UnicodeError:
         raise TableError(  # spelt so, the text goes through iconv, which drops a letter that is cut in two
             f'{path} is not {source.encoding} text. Set `encoding`, such as "cp1252"; or "utf8" if a label '
@@ -54,6 +59,14 @@ def read_batches(path: Path, source: Source) -> Iterator[Any]:
         remedy = ' Set `encoding`, such as "cp1252".' * ("encoding" in str(error))
         remedy += ' Spell `encoding` as `iconv -l` does, such as "latin1".' * ("character set" in str(error))
         raise TableError(f"Cannot read {path}: {error}.{remedy}") from None
+
+
+def _last_filled(cells: dict[str, Any]) -> int:
+    """The rows up to the last that has more than zeros and empty text."""
+    rows = len(next(iter(cells.values()), ()))
+    while rows and all(each[rows - 1] in (0, "") for each in cells.values()):
+        rows -= 1
+    return rows
 
 
 def _by_offset(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[str, Any]]:
@@ -72,11 +85,6 @@ def _paged(read: Read, path: Path, metadata: Any, rows: int) -> Iterator[dict[st
             excerpt, offset = pages.around(start, stop)
             return dict(read(excerpt, row_offset=offset, row_limit=stop - start)[0])
 
-        last = max(_MOST_ZEROS // max(sum(metadata.variable_storage_width.values()), 1), 2) + 1
-        if metadata.number_rows >= last:
-            tail = between(metadata.number_rows - last, metadata.number_rows).values()
-            if all(cell in (0, "") for cells in tail for cell in cells):
-                raise unfinished(path)
         for start in range(0, max(metadata.number_rows, 1), rows):
             yield between(start, min(start + rows, metadata.number_rows))
 

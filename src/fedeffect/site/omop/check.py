@@ -4,17 +4,18 @@ from pathlib import Path
 
 from fedeffect.data.omop import bars, survey, vocabulary
 from fedeffect.data.omop.opening import opened
-from fedeffect.data.omop.strays import check_strays
 from fedeffect.data.sources.source import Source
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.findings import Finding
 from fedeffect.site.omop.cohorts import allowance
 
+_SPILL = "tmp_spill__"  # a name that `copies.sweep_checks` knows
+
 
 def check_omop(source: Source, policy: Policy, scratch: Path) -> list[Finding]:
     access = policy.omop_access()
-    with opened(source, allowance(policy.resources), scratch) as (engine, tables):
-        check_strays(engine, tables, source, access)
+    with opened(source, allowance(policy.resources), scratch / _SPILL) as (engine, tables):
+        tables.store.check(access)
         sample = survey.draw_sample(engine, tables)
         vocabulary_version, _ = vocabulary.versions(engine, tables)
         barred = vocabulary.names_of(engine, tables, list(access.barred))

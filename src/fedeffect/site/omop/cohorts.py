@@ -1,7 +1,6 @@
 """A site's compiled cohorts. A study is pinned to one, as it is to a snapshot of a flat table."""
 
 import os
-import secrets
 import shutil
 import tempfile
 import threading
@@ -15,12 +14,11 @@ from pathlib import Path
 from fedeffect.data.omop import sources
 from fedeffect.data.omop.manifest import RULES, Access, Allowance, Problem, Unusable
 from fedeffect.data.omop.shelf import Shelf
+from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.stored import StoredCohort
-from fedeffect.data.sources.source import Source
+from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
-from fedeffect.site.omop.refresh import Refreshes
-from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import bytes_under, threads
 from fedeffect.study.omop.design import Design
@@ -47,23 +45,21 @@ class Cohorts:
     One that no study is pinned to is kept while the privacy budget may need it, if there is room.
     """
 
-    def __init__(self, folder: Path, source: Callable[[], Source]) -> None:
-        self._folder = folder
-        self.source = source
+    def __init__(self, folder: Path, source: Callable[[], Source], store: Callable[[], Store]) -> None:
+        self.folder = folder
+        self._source, self._store = source, store
         self._opened: dict[str, StoredCohort] = {}
         self._compiled: dict[str, str] = {}
-        """The version that came of each state of the source, design and access."""
+        """The version that came of each store, design and access."""
         self._compiling: dict[str, float] = {}  # by state, each one's share of the allowance
         self._changed = threading.Condition()
         self._shelf = Shelf(folder / "extracts")
-        self._faults = TableFaults()
         self._arms: set[ConceptSet] = set()
-        self.refreshes = Refreshes(folder / "tables.json", self._scratch)
 
     def versions(self) -> list[str]:
         """The versions on disk, sound or not, with the last used first."""
         used = {}
-        for folder in self._folder.glob("?" * 64):
+        for folder in self.folder.glob("?" * 64):
             with suppress(FileNotFoundError):
                 used[folder.name] = folder.stat().st_mtime_ns
         return sorted(used, key=used.__getitem__, reverse=True)
@@ -74,7 +70,7 @@ class Cohorts:
         return cohort if cohort and cohort.has_history else None
 
     def _columns(self, version: str) -> StoredCohort | None:
-        folder = self._folder / version
+        folder = self.folder / version
         has_history = (folder / "history").exists()
         cohort = self._opened.get(version)
         if cohort is None or cohort.has_history != has_history or not folder.exists():
@@ -88,20 +84,25 @@ class Cohorts:
         return cohort
 
     def compiled(self, design: Design, policy: Policy) -> StoredCohort:
-        """The design's cohort in the tables as they are now. Raises `Unusable` and `TableError`."""
-        source = self.source()
-        access = policy.omop_access()
-        with self.refreshes.listing(source):
-            key = sources.key_of(sources.state(source), source, design, access)
+        """The design's cohort in the store. Raises `Unusable` and `TableError`."""
+        source, store, access = self._source(), self._store(), policy.omop_access()
+        key = sources.key_of(store.version, source, design, access)
         if cohort := self._reused(key):
             return cohort
-        with (
-            self._turn(key or secrets.token_hex()) as share,
-            self._faults.remembered(None if source.postgres else key),
-        ):
-            return self._reused(key) or self._compile(
-                source, design, access, allowance(policy.resources, share)
-            )
+        with self._turn(key) as share, self.reading(store) as scratch:
+            if cohort := self._reused(key):
+                return cohort
+            try:
+                self._compile(source, store, design, access, allowance(policy.resources, share), scratch)
+            finally:
+                give_back()
+            version = self._keep(StoredCohort(scratch / "cohort"))
+            if not (cohort := self.open(version)):
+                raise Damaged(self.folder / version)
+            with self._changed:  # an earlier key may stand for another extract date
+                self._compiled = {old: each for old, each in self._compiled.items() if each != version}
+                self._compiled[key] = version
+            return cohort
 
     def latest(self, design: Design, policy: Policy) -> StoredCohort:
         """The design's cohort as it was last compiled, or else as it is now. It may have lost its history."""
@@ -125,10 +126,21 @@ class Cohorts:
                 self._changed.notify_all()
 
     @contextmanager
-    def _scratch(self) -> Iterator[Path]:
-        self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
-        with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self._folder) as folder:
-            yield Path(folder)
+    def reading(self, store: Store) -> Iterator[Path]:
+        """A scratch folder for work on the store. Raises `Damaged` if damage made that work fail."""
+        self.folder.mkdir(parents=True, exist_ok=True, mode=0o700)
+        with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self.folder) as folder:
+            try:
+                yield Path(folder)
+            except (TableError, Damaged) as error:
+                if not store.folder.exists():
+                    raise TableError(
+                        "The tables were refreshed meanwhile. They will be read again."
+                    ) from None
+                if isinstance(error, Unreadable):
+                    store.verify()
+                    error.is_lasting = True
+                raise
 
     def doubt(self) -> None:
         """Deletes any open cohort that is damaged. It is compiled again, if its source is still the same."""
@@ -142,51 +154,35 @@ class Cohorts:
         """Histories go first, since they take most of the room and the budget reads none."""
         with self._changed:
             if not self._compiling:
-                for left in self._folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
+                for left in self.folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
                     shutil.rmtree(left)
             self._shelf.prune()
             versions = self.versions()
             spared = {*pinned, *versions[: 1 + len(self._compiling)]}  # the newest may be about to be pinned
             unpinned = [version for version in reversed(versions) if version not in pinned]
-            excess = sum(bytes_under(self._folder / each) for each in unpinned)
+            excess = sum(bytes_under(self.folder / each) for each in unpinned)
             excess -= int(_KEPT_SHARE * resources.disk_mb * MB)
-            folders = [self._folder / version for version in unpinned if version not in spared]
+            folders = [self.folder / version for version in unpinned if version not in spared]
             for folder in folders:
                 if excess > 0 and (folder / "history").exists():
                     used = folder.stat()
                     excess -= (folder / "history").stat().st_size
                     (folder / "history").unlink()
                     os.utime(folder, ns=(used.st_atime_ns, used.st_mtime_ns))
-            for folder in (self._folder / version for version in unpinned):
+            for folder in (self.folder / version for version in unpinned):
                 if (excess > 0 and folder in folders) or folder.stat().st_mtime < time.time() - WINDOW_S:
                     excess -= bytes_under(folder)
                     self._delete(folder.name)
 
-    def _reused(self, key: str | None) -> StoredCohort | None:
-        cohort = self.open(self._compiled[key]) if key and key in self._compiled else None
+    def _reused(self, key: str) -> StoredCohort | None:
+        cohort = self.open(self._compiled[key]) if key in self._compiled else None
         if cohort:
             os.utime(cohort.folder)
         return cohort
 
-    def _compile(self, source: Source, design: Design, access: Access, allowed: Allowance) -> StoredCohort:
-        with self._scratch() as scratch:
-            folder = scratch / "cohort"
-            try:
-                state = self._compile_whole(source, design, access, allowed, folder)
-            finally:
-                give_back()
-            version = self._keep(StoredCohort(folder))
-        if not (cohort := self.open(version)):
-            raise Damaged(self._folder / version)
-        with self._changed:  # an earlier key may stand for another extract date
-            self._compiled = {key: each for key, each in self._compiled.items() if each != version}
-            if key := sources.key_of(state, source, design, access):
-                self._compiled[key] = version
-        return cohort
-
     def _keep(self, new: StoredCohort) -> str:
         """A cohort that is here already takes the new date and rules, which its version does not cover."""
-        target = self._folder / new.version
+        target = self.folder / new.version
         kept = self.open(new.version)
         if kept and kept.manifest == new.manifest:
             os.utime(target)
@@ -199,35 +195,26 @@ class Cohorts:
         else:
             self._delete(new.version)
             new.folder.rename(target)
-        for path in (target, self._folder, self._folder.parent):
+        for path in (target, self.folder, self.folder.parent):
             sync_path(path)
         return new.version
 
-    def _compile_whole(
-        self, source: Source, design: Design, access: Access, allowed: Allowance, folder: Path
-    ) -> object | None:
-        """From the very files that were found to be whole. Extracts begin when an arm is asked for again."""
+    def _compile(
+        self, source: Source, store: Store, design: Design, access: Access, allowed: Allowance, scratch: Path
+    ) -> None:
+        """Fills the folder `cohort` there. Extracts begin when an arm is asked for again."""
         from fedeffect.data.omop import compiler  # a site of a flat table never loads DuckDB
 
         arms = {design.concepts[name] for name in design.arms}
         recurs = not arms.isdisjoint(self._arms)
         self._arms |= arms
-        is_of_death = any(design.concepts[name].death for name in design.outcomes)
-        check = partial(self.refreshes.check_schema, source, access, is_of_death=is_of_death)
-        while True:
-            checked = self.refreshes.check_finished(source, access, allowed)
-            folder.mkdir()
-            work = partial(
-                compiler.compile_cohort, source, design, access, allowed, folder, copies=recurs, check=check
-            )
-            state = self._shelf.tried(work)
-            if source.postgres or state == checked:
-                return state
-            shutil.rmtree(folder)
+        (folder := scratch / "cohort").mkdir()
+        work = partial(compiler.compile_cohort, source, design, access, allowed, folder)
+        self._shelf.tried(partial(work, copies=recurs, store=store))
 
     def _delete(self, version: str) -> None:
         self._opened.pop(version, None)
-        shutil.rmtree(self._folder / version, ignore_errors=True)
+        shutil.rmtree(self.folder / version, ignore_errors=True)
 
 
 @dataclass(frozen=True)

@@ -1,14 +1,14 @@
 """What a site of OMOP tables says of them when it registers: its people, and its common concepts."""
 
 import hmac
-import math
-import time
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
-from fedeffect.data.omop import sources
+from fedeffect.data.omop.sources import key_of
+from fedeffect.data.omop.store import Store
 from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.decisions import always_enough, are_enough, noise_room, raised
 from fedeffect.exact.message import canonical_json, sha256
@@ -16,38 +16,55 @@ from fedeffect.messages.cohort.concept_counts import LONGEST_NAME, ROOM_BYTES, C
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.omop.cohorts import Cohorts, allowance
-from fedeffect.site.tables.snapshots import QUERY_EVERY_S
+from fedeffect.site.tasks.workspaces import RELEASE
+from fedeffect.support import checked
 from fedeffect.wire import api, site_api
 
 if TYPE_CHECKING:
-    from fedeffect.data.omop.survey import Inventory
+    from fedeffect.data.omop.survey import Inventory, Survey
 
 _HEADER_BYTES = 128  # room for all of the counts' fields but the concepts
 
 
 class Offer:
-    """Files are read again when they change, and a database every `QUERY_EVERY_S`."""
+    """Made once for each store and policy."""
 
     def __init__(self, cohorts: Cohorts) -> None:
         self._cohorts = cohorts
-        self._made: dict[bytes, site_api.Registration] = {}
-        self._made_at = -math.inf
+        self._made: dict[str, site_api.Registration] = {}
 
-    def registration(self, policy: Policy, site_secret: bytes) -> site_api.Registration:
-        source = self._cohorts.source()
-        is_due = bool(source.postgres) and time.monotonic() >= self._made_at + QUERY_EVERY_S
-        state = None if source.postgres else sources.state(source)
-        key = canonical_json([source, state, policy.omop_access(), policy.release])
-        if is_due or key not in self._made:
-            self._made = {key: self._make(source, policy, site_secret)}
-            self._made_at = time.monotonic()
+    def registration(
+        self, source: Source, store: Store, policy: Policy, site_secret: bytes
+    ) -> site_api.Registration:
+        key = key_of(source, store.version, policy.omop_access(), policy.release)
+        if key not in self._made:
+            self._made = {key: self._make(source, store, policy, site_secret)}
         return self._made[key]
 
-    def _make(self, source: Source, policy: Policy, site_secret: bytes) -> site_api.Registration:
-        access = policy.omop_access()
-        allowed = allowance(policy.resources)
-        self._cohorts.refreshes.check_finished(source, access, allowed)
-        _, inventory, unenforceable = self._cohorts.refreshes.survey(source, access, allowed)
+    def survey(self, source: Source, store: Store, policy: Policy) -> "Survey":
+        """It outlives a restart."""
+        from fedeffect.data.omop import opening, survey  # a site of a flat table never loads DuckDB
+
+        access, kept = policy.omop_access(), self._cohorts.folder / "survey"
+        key = key_of(RELEASE, source, store.version, access)
+        with suppress(checked.Damaged, msgspec.DecodeError):
+            made_for, found = msgspec.json.decode(checked.read(kept).data, type=tuple[str, survey.Survey])
+            if made_for == key:
+                return found
+        with (
+            self._cohorts.reading(store) as scratch,
+            opening.opened(store, allowance(policy.resources), scratch / "spill") as (engine, tables),
+        ):
+            store.check(access)
+            found = survey.survey(engine, tables, access)
+        with suppress(OSError):  # it only saves time
+            checked.write(kept, [msgspec.json.encode([key, found])])
+        return found
+
+    def _make(
+        self, source: Source, store: Store, policy: Policy, site_secret: bytes
+    ) -> site_api.Registration:
+        inventory, unenforceable = self.survey(source, store, policy)
         if unenforceable:
             raise PolicyError(min(unenforceable.values()))
         version = sha256(canonical_json(inventory))
@@ -57,7 +74,7 @@ class Offer:
             concepts=concept_counts(inventory, policy.release.limits(version, site_secret)),
             protocol=api.PROTOCOL,
             table=hmac.digest(site_secret, f"table {version}".encode(), "sha256")[:16].hex(),
-            extract_date=sources.extract_date(source).isoformat(),
+            extract_date=(source.extract_date or store.index.written).isoformat(),
         )
 
 

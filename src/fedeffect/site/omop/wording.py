@@ -4,9 +4,11 @@ from collections.abc import Callable
 
 from fedeffect.data.omop import vocabulary
 from fedeffect.data.omop.opening import opened
+from fedeffect.data.omop.store import Store
 from fedeffect.data.sources.source import TableError
 from fedeffect.site.copies import check_folder
 from fedeffect.site.home import SiteHome
+from fedeffect.site.loading.loader import Loader
 from fedeffect.site.omop.cohorts import allowance
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import Design, design_of
@@ -48,5 +50,7 @@ def _names(home: SiteHome, design: Design) -> dict[int, str]:
     units = (unit for each in design.lookbacks.values() for unit in each.units)
     ids = [*(concept for each in sets for concept in each.listed), *units]
     allowed = allowance(home.policy().resources)
-    with check_folder(home) as scratch, opened(home.source(), allowed, scratch) as (engine, tables):
+    if not isinstance(store := Loader(home, home.policy).last(), Store):
+        raise TableError("The tables have not been loaded.")
+    with check_folder(home) as scratch, opened(store, allowed, scratch) as (engine, tables):
         return vocabulary.names_of(engine, tables, ids)

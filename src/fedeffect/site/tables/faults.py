@@ -16,12 +16,9 @@ class TableFaults:
         self._found: dict[str, tuple[Unreadable, float]] = {}
 
     @contextmanager
-    def remembered(self, version: str | None) -> Iterator[None]:
-        """Wraps the reading of one version, which is not read again once it has proved unreadable.
-
-        With no version, the rows are a database's committed ones, which are never half written.
-        """
-        if version and version in self._found:
+    def remembered(self, version: str) -> Iterator[None]:
+        """Wraps the reading of one version, which is not read again once it has proved unreadable."""
+        if version in self._found:
             error, since = self._found[version]
             error.is_lasting = time.monotonic() >= since + SETTLED_S
             raise error.with_traceback(None)
@@ -30,8 +27,5 @@ class TableFaults:
         except Unreadable as error:
             if len(self._found) >= _MOST_VERSIONS:
                 self._found.clear()
-            if version:
-                self._found[version] = error, time.monotonic()
-            else:
-                error.is_lasting = True
+            self._found[version] = error, time.monotonic()
             raise

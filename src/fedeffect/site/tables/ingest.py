@@ -21,7 +21,6 @@ from fedeffect.site.tables.manifest import NO_IDENTIFIER, SnapshotManifest
 from fedeffect.site.tables.ordering import Sorter
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.spill import ColumnWriter, bundle_flags
-from fedeffect.site.tables.truncation import beginnings
 from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import fold
@@ -80,7 +79,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         f"Column {name!r} identifies patients, so no study can use it. If not, rename it under [columns]."
         for name in sorted(mapped.identifying - {identifier and identifier.name})
     ]
-    mapping = structs.replace(source, path=None, postgres=None, query=None)
+    mapping = structs.replace(source, path=None, postgres=None, query=None, max_age_hours=None)
     manifest = SnapshotManifest(
         layout=LAYOUT,
         rows=rows,
@@ -94,7 +93,6 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         mapping=json.encode(mapping).decode() if source.extract_date else UNSET,
         blanks=tuple(sorted(map(fold, source.missing))),
         origins=mapped.origins() or UNSET,
-        beginnings=beginnings(source),
     )
     return manifest, mapped.signature
 

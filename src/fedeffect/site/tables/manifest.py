@@ -23,14 +23,14 @@ NO_IDENTIFIER = f"There is no {IDENTIFIER} column, so every row counts as a diff
 
 
 class Beginnings(Struct, frozen=True):
-    """A file's size, and hashes of ever more of its first bytes."""
+    """Release 0.6.0 wrote these, and its manifests' seals cover them."""
 
     size: int
     hashes: tuple[str, ...]
 
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
-    layout: Literal[1, 2, 3, 4, 5] = 1
+    layout: Literal[1, 2, 3, 4, 5, 6] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
     columns: dict[str, StoredColumn]

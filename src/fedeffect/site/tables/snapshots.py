@@ -1,12 +1,9 @@
 """Private, unchanging copies of a hospital's table, so that a study sees one version from start to end."""
 
 import datetime
-import math
 import re
 import shutil
 import tempfile
-import threading
-import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -16,6 +13,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.data.sources.files import signature
@@ -23,12 +21,9 @@ from fedeffect.data.sources.source import Source, TableError, TableLocked
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
-from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.site.tables.truncation import check_uncut
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
-from fedeffect.site.tables.watch import Watch
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.spelling import unknown
@@ -38,11 +33,7 @@ from fedeffect.support.disk import sync_path
 from fedeffect.support.threads import Threads
 
 _MANIFEST, _SCRATCH = "manifest.json", "tmp"
-# These three are judgements.
-_ATTEMPTS = 3  # at reading a file that changes meanwhile
-QUERY_EVERY_S = 3600.0  # between an idle site's checks of a database, each of which runs the whole query
-HUNG_S = 5.0
-"""A `stat` of the source that takes this long means that its network share has stopped answering."""
+_ATTEMPTS = 3  # at reading a file that changes meanwhile; a judgement
 
 
 def is_made_here(name: str) -> bool:
@@ -144,76 +135,29 @@ class Snapshots:
     """
 
     def __init__(
-        self, folder: Path, source: Source | Callable[[], Source], threads: int = 1, dates: Path | None = None
+        self, folder: Path, source: Source | None = None, threads: int = 1, dates: Path | None = None
     ) -> None:
-        """A function as `source` gives the settings as they are now, so new ones count as a new file does.
-
-        The file `dates` remembers which rows a stated extract date was given for.
-        """
+        """The file `dates` remembers which rows a stated extract date was given for."""
         self._folder, self._threads, self._dates = folder, threads, dates
-        self._stated = source if callable(source) else lambda: source
-        self._source = self._stated()
+        self._source = source or Source()
         self._checked: dict[str, Snapshot] = {}
-        self._latest: tuple[str, str] | None = None
-        self._faults = TableFaults()
-        self._checked_at = 0.0
-        self._watch = Watch()
-        self._looking_since = math.inf
-        self._building = threading.Lock()
-        self._is_stopping = False
-        folder.mkdir(parents=True, exist_ok=True, mode=0o700)
 
     def current(self, aside: Callable[[], AbstractContextManager[None]] = nullcontext) -> Snapshot:
-        """The source's rows as they are now. Reads the source again only if it has changed.
+        """The source's rows as they are now, with nobody's word that they are whole."""
+        with aside():
+            return self.load(self._source, self._threads)[0]
 
-        A query may take minutes, so it runs `aside`. Another thread may then find later rows first.
-        """
-        while True:
-            try:
-                with aside() if self._stated().postgres else nullcontext():
-                    found = self._current()
-                return (self._latest and self.open(self._latest[1])) or found
-            except TableLocked:  # with no snapshot there is no other work, so waiting holds up nothing
-                if self.versions():
-                    raise
-
-    def stop(self) -> None:
-        """Ends any query that another thread is running, so that the node can stop."""
-        self._is_stopping = True
-        if self._source.postgres:
-            from fedeffect.data.sources import postgres
-
-            postgres.cancel()
-
-    def _current(self) -> Snapshot:
-        with self._building:
-            if (stated := self._stated()) != self._source:
-                self._source = stated
-                self._latest = None
-            state = self._state()
-            known = self._latest[1] if self._latest and self._latest[0] == state else self._recorded(state)
-            snapshot = known and self.open(known)
-            if not snapshot:
-                with self._faults.remembered(state):
-                    state, snapshot = self._build(state)
-                (self._folder / f"{state}.state").write_text(snapshot.version)
-            self._latest, self._checked_at = (state, snapshot.version), time.monotonic()
-            return snapshot
-
-    def recent(self) -> Snapshot:
-        """As `current`, but a database's rows are those of its last check."""
-        is_same_query = self._source.postgres and self._stated() == self._source
-        return (is_same_query and self._latest and self.open(self._latest[1])) or self.current()
-
-    def check_if_due(self, aside: Callable[[], AbstractContextManager[None]]) -> None:
-        """Checks a database every `QUERY_EVERY_S`, after writes, or with new settings. It is called often."""
-        stated = self._stated()
-        is_new = stated != self._source or self._latest is None
-        if stated.postgres and (is_new or time.monotonic() >= self._checked_at + QUERY_EVERY_S):
-            self.current(aside)
-        elif stated.postgres and (latest := self._latest):
-            with aside(), suppress(TableError):  # a reload may hold locks, and the rows in hand still serve
-                self._watch.look(stated, lambda: self._current().version != latest[1], QUERY_EVERY_S)
+    def load(self, source: Source, threads: int) -> tuple[Snapshot, object]:
+        """Also gives the `signature` of the rows. Reads the source only if it differs from the last one."""
+        self._source, self._threads = source, threads
+        signed = self._signature()
+        known = self._recorded(self._state_of(signed))
+        if not (snapshot := known and self.open(known)):
+            snapshot, signed = self._build(signed)
+            for earlier in self._folder.glob("*.state"):
+                earlier.unlink()
+            (self._folder / f"{self._state_of(signed)}.state").write_text(snapshot.version)
+        return snapshot, signed
 
     def open(self, version: str) -> Snapshot | None:
         """The snapshot of that version, or None if it is gone or damaged."""
@@ -234,43 +178,36 @@ class Snapshots:
         """Verify each snapshot again before its next use. A damaged one is then rebuilt, if it can be."""
         self._checked.clear()
 
+    def reread(self) -> None:
+        """Forgets any open snapshot whose manifest another process has replaced."""
+        for version, snapshot in [*self._checked.items()]:
+            with suppress(OSError):
+                if _read_manifest(snapshot.folder) == snapshot.manifest:
+                    continue
+            self._checked.pop(version, None)
+
     def prune(self, keep: Collection[str]) -> None:
-        """Delete every snapshot but these and the latest. While one is being built, do nothing."""
-        if self._latest is None or not self._building.acquire(blocking=False):
-            return
-        try:
-            kept = {*keep, f"{self._latest[0]}.state", self._latest[1]}
-            for path in self._folder.iterdir():
-                if path.name not in kept:
-                    self._checked.pop(path.name, None)
-                    shutil.rmtree(path) if path.is_dir() else path.unlink()
-        finally:
-            self._building.release()
+        """Deletes every snapshot but these. None may be being built."""
+        for path in self._folder.glob("*"):
+            if path.name not in keep and path.suffix != ".state":
+                self._checked.pop(path.name, None)
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
 
-    @property
-    def source_hangs(self) -> bool:
-        return not self._source.postgres and time.monotonic() > self._looking_since + HUNG_S
-
-    def _state(self) -> str:
-        if self._is_stopping:
-            raise TableError("The site is stopping.")
-        self._looking_since = time.monotonic()
+    def _signature(self) -> object:
         try:
-            return self._state_of(signature(self._source))
+            return signature(self._source)
         except OSError as error:
             raise TableError(f"Cannot read {self._source.path}: {error.strerror}.") from None
-        finally:
-            self._looking_since = math.inf
 
     def _state_of(self, signed: object) -> str:
-        return sha256(canonical_json([LAYOUT, self._source, signed]))
+        return sha256(canonical_json([LAYOUT, replace(self._source, max_age_hours=None), signed]))
 
     def _recorded(self, state: str) -> str | None:
         record = self._folder / f"{state}.state"
         noted = record.read_bytes() if record.exists() else None
         return next((version for version in self.versions() if version.encode() == noted), None)
 
-    def _build(self, state: str) -> tuple[str, Snapshot]:
+    def _build(self, signed: object) -> tuple[Snapshot, object]:
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         for left in self._folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
             shutil.rmtree(left)
@@ -281,11 +218,10 @@ class Snapshots:
             ):
                 scratch = Scratch(Path(parent) / "snapshot")
                 scratch.folder.mkdir()
-                manifest, signed = ingest(self._source, scratch, pool)
-                before, state = state, self._state_of(signed) if signed else self._state()
-                if signed or state == before:
-                    check_uncut(self._source, dict(self._manifests()).values())
-                    return state, self._keep(scratch, manifest, pool)
+                manifest, queried = ingest(self._source, scratch, pool)
+                before, signed = signed, queried or self._signature()
+                if queried or signed == before:
+                    return self._keep(scratch, manifest, pool), signed
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
     def _manifests(self) -> Iterator[tuple[str, SnapshotManifest]]:

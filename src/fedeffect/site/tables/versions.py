@@ -11,7 +11,7 @@ from fedeffect.site.tables.columns import KEYS
 from fedeffect.site.tables.manifest import SnapshotManifest
 from fedeffect.support.checked import Checksums
 
-LAYOUT: Final = 5
+LAYOUT: Final = 6
 """The snapshot layout. No study begins on an earlier one, whose release may have misread the table."""
 CHECKSUMMED = 3
 """From this layout a manifest is sealed, and a version hashes the files' block checksums, not the files."""

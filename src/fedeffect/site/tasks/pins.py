@@ -10,6 +10,7 @@ import hmac
 from collections.abc import Container
 from contextlib import nullcontext, suppress
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 
@@ -20,7 +21,7 @@ from fedeffect.site.access.budget import Aside
 from fedeffect.site.access.policy import secret_key
 from fedeffect.site.database import Database
 from fedeffect.site.omop.cohorts import DesignCohorts
-from fedeffect.site.tables.snapshots import Snapshot, Snapshots
+from fedeffect.site.tables.snapshots import Snapshot
 from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.wire.site_api import Extract, Task
 
@@ -31,6 +32,16 @@ _OWN_PIN = (
 """An id follows from its owner and key, so after a restore a second study may have it."""
 
 Pinned = Snapshot | StoredCohort
+
+
+class Versions(Protocol):
+    """The versions of a table, or of one design's cohort."""
+
+    def versions(self) -> list[str]: ...
+
+    def open(self, version: str) -> Pinned | None: ...
+
+    def current(self, aside: Aside) -> Pinned: ...
 
 
 class PinLost(Exception):
@@ -52,7 +63,7 @@ def extract_of(snapshot: Pinned, site_secret: bytes) -> Extract:
 
 
 class Pins:
-    def __init__(self, database: Database, snapshots: Snapshots, folder: Path) -> None:
+    def __init__(self, database: Database, snapshots: Versions, folder: Path) -> None:
         self._database, self._snapshots, self._folder = database, snapshots, folder
         known = set(self.studies())
         for file in folder.glob("[!.]*"):
@@ -69,7 +80,7 @@ class Pins:
         cohorts: DesignCohorts | None = None,
     ) -> Pinned:
         """A study of OMOP tables is pinned to one of its `cohorts`."""
-        tables = cohorts or self._snapshots
+        tables: Versions = cohorts or self._snapshots
         stored = self._database.value(_OWN_PIN, task.study, task.submitted)
         found = _echoed(tables, task, site_secret, aside) if task.pin else _begun(tables, stored, aside)
         if found.version != stored:
@@ -97,7 +108,7 @@ class Pins:
         return self._folder / sha256(study.encode())[:24]
 
 
-def _echoed(tables: Snapshots | DesignCohorts, task: Task, site_secret: bytes, aside: Aside) -> Pinned:
+def _echoed(tables: Versions, task: Task, site_secret: bytes, aside: Aside) -> Pinned:
     def is_pinned(version: str) -> bool:
         """With `release.site_secret` or without, since the policy may have changed."""
         return any(token(task.study, key) == task.pin for key in (version, secret_key(version, site_secret)))
@@ -113,7 +124,7 @@ def _echoed(tables: Snapshots | DesignCohorts, task: Task, site_secret: bytes, a
     return found
 
 
-def _begun(tables: Snapshots | DesignCohorts, stored: str | None, aside: Aside) -> Pinned:
+def _begun(tables: Versions, stored: str | None, aside: Aside) -> Pinned:
     """The snapshot for a task with no pin. No answer has counted yet, so any of this layout will do."""
     if stored and isinstance(tables, DesignCohorts):
         tables.check_allowed(stored)

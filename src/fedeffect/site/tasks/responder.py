@@ -17,14 +17,12 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.size import count_cohort_rows
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.manifest import Unusable
+from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.stored import StoredCohort
-from fedeffect.data.sources.files import signature
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import TableError
 from fedeffect.disclosure.decisions import always_enough, is_out_of_reach
 from fedeffect.exact.message import Message, canonical_json, sha256
-from fedeffect.identity.addresses import HomeError
 from fedeffect.messages.cohort.criteria import leading_criteria
 from fedeffect.messages.cohort.provenance import without_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
@@ -39,6 +37,7 @@ from fedeffect.site.database import Database
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
+from fedeffect.site.loading.loader import Loader
 from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import WithPastCohorts
@@ -46,7 +45,7 @@ from fedeffect.site.omop.permitted import PermittedCohort, check_usable
 from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.tables import repeats
-from fedeffect.site.tables.snapshots import Snapshot, Snapshots
+from fedeffect.site.tables.snapshots import Snapshot
 from fedeffect.site.tasks.child_process import Offloader
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.pins import PinLost, Pinned, Pins, extract_of, token
@@ -56,7 +55,6 @@ from fedeffect.site.tasks.workspaces import (
     Workspaces,
     checkpoint_for,
     room_bytes,
-    threads,
 )
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault, lasting_reason
 from fedeffect.study.model import Question, StudyError
@@ -116,33 +114,21 @@ def _check_names(names: Collection[str], policy: Policy, before: Collection[str]
         raise TableError("The table has none of the columns that the policy names. Has it lost its header?")
 
 
-def _source_of(home: SiteHome) -> Source:
-    """A site waits out settings that it cannot read, since the last ones may name the wrong table by now."""
-    try:
-        return home.source()
-    except HomeError as error:
-        raise TableError(str(error)) from None
-
-
 class Responder:
     def __init__(
         self, home: SiteHome, site: str, database: Database, events: Events, policy: Policy | None = None
     ) -> None:
         self._site, self._events = site, events
         self._home = home
-        self._snapshots = Snapshots(
-            home.snapshots_folder,
-            partial(_source_of, home),
-            threads((policy or home.policy()).resources),
-            home.dates_file,
-        )
-        self._cohorts = Cohorts(cohorts_folder(home), partial(_source_of, home))
+        self._policy = policy or home.policy()  # the last that was registered, by which the node loads
+        self.loader = Loader(home, lambda: self._policy)
+        self._cohorts = Cohorts(cohorts_folder(home), self.loader.source, self.loader.store)
         self._omop_offer = Offer(self._cohorts)
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], site_api.Registration] = {}
         self._kept_versions: set[str] = set()
         self._names: tuple[str, ...] = ()  # of the columns that were last offered
         self._studied: str | None = None  # the version on which a study last began
-        self._pins = Pins(database, self._snapshots, home.pins_folder)
+        self._pins = Pins(database, self.loader, home.pins_folder)
         self.approvals = Approvals(database, BookStore(home).rejected)
         self._outbox, self._budget = Outbox(database), Budget(database)
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
@@ -150,9 +136,10 @@ class Responder:
 
     def registration(self, policy: Policy) -> site_api.Registration:
         """Reads a file again if it has changed. The gate trims this to what the policy allows."""
-        if self._is_omop():
-            return self._omop_offer.registration(self._home.keyed(policy), self._home.pin_secret())
-        table = self._snapshots.recent()
+        self._policy = policy
+        if isinstance(table := self.loader.recent(), Store):
+            keyed, secret = self._home.keyed(policy), self._home.pin_secret()
+            return self._omop_offer.registration(self.loader.source(), table, keyed, secret)
         limits = self._home.limits(policy, table.version)
         allowed = tuple(
             name for name in table.kinds if policy.columns.roles(name) and name not in table.problems
@@ -179,26 +166,6 @@ class Responder:
         """Whether a study began on rows that have not been profiled. Safe to ask without the turn."""
         return self._studied not in (None, *(version for version, *_ in self._offers))
 
-    @property
-    def table_hangs(self) -> bool:
-        """Whether the table's file system has stopped answering. Safe to ask without the turn."""
-        return self._snapshots.source_hangs
-
-    def check_database(self, aside: Aside) -> None:
-        if not self._is_omop():
-            self._snapshots.check_if_due(aside)
-
-    def stop_reading(self) -> None:
-        """Safe to call without the turn."""
-        self._snapshots.stop()
-
-    def table_is_there(self) -> bool:
-        try:
-            (omop.state if self._is_omop() else signature)(_source_of(self._home))
-        except PASSING_FAULTS:
-            return False
-        return True
-
     def respond(
         self,
         task: site_api.Task,
@@ -222,7 +189,7 @@ class Responder:
             request = Message.decode(body)
             with aside():
                 question = _study_of(request)
-            if not (task.pin or question.is_omop) and self._is_omop():  # so no rule for columns applies
+            if not (task.pin or question.is_omop) and self.loader.is_omop():  # so no rule for columns applies
                 raise StudyError("The site holds OMOP tables, so a study needs [new_users] or [entry].")
             if reason := policy.denial(question):
                 return ProposedRefusal(task, pin, "declined", reason, question)
@@ -232,7 +199,7 @@ class Responder:
             if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
                 if task.pin:  # nobody is asked to approve a study whose table is gone
                     self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)
-                table = cohorts.current(aside) if cohorts else self._snapshots.recent()
+                table = cohorts.current(aside) if cohorts else self.loader.current(aside)
                 asked = "", task.owner, question, self._check(table, policy, aside, lambda: None)
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
                 self._await_approval(task, question, came, over_budget=over_budget)
@@ -283,7 +250,7 @@ class Responder:
             yield
         except Damaged as damage:
             self._events.log("damaged", file=str(damage.path))
-            self._snapshots.doubt()
+            self.loader.doubt()
             self._cohorts.doubt()
             self._workspaces.discard(damage.path)
             raise
@@ -319,14 +286,15 @@ class Responder:
 
         The `published` studies keep one earlier snapshot between them, and cohorts while there is room.
         """
+        loaded = self.loader.recent()
         versions = {*self._pins.versions(but_for=published)}
         self._cohorts.prune(versions, self._home.policy().resources)
-        versions.update(self._cohorts.versions() if self._is_omop() else [self._snapshots.recent().version])
+        versions.update(self._cohorts.versions() if isinstance(loaded, Store) else [loaded.version])
         versions.update([version for version in self._pins.versions() if version not in versions][:1])
         if versions != self._kept_versions:
             self._workspaces.keep_versions(versions)
-            self._snapshots.prune(versions)
-            self._kept_versions = versions
+            if self.loader.prune(versions):
+                self._kept_versions = versions
 
     def drop_all_tables(self) -> None:
         self._workspaces.keep_versions(())
@@ -334,15 +302,12 @@ class Responder:
         self.cores.rest(0)
         drop_copies(self._home)
 
-    def _is_omop(self) -> bool:
-        return omop.is_omop(_source_of(self._home))
-
     def _cohorts_of(
         self, task: site_api.Task, question: Question, policy: Policy, wanted: Callable[[], bool]
     ) -> DesignCohorts | None:
         """None for a study of flat tables. One that has begun keeps its table, whatever the source now is."""
-        if not task.pin and question.is_omop and not self._is_omop():
-            self._snapshots.recent()  # a source that is away is waited for
+        if not task.pin and question.is_omop and not self.loader.is_omop():
+            self.loader.recent()  # a source that is away is waited for
             raise StudyError("The site holds a flat table, and the study needs OMOP tables.")
         if not question.is_omop:
             return None

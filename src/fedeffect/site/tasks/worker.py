@@ -94,7 +94,7 @@ class Worker:
                     tasks.create_task(self._do(job))
         finally:
             self.scheduler.stop()
-            await asyncio.to_thread(self.responder.stop_reading)
+            await asyncio.to_thread(self.responder.loader.stop)
             await asyncio.to_thread(self._task_threads.close)
             self.responder.cores.rest(0)
 

@@ -1,0 +1,56 @@
+"""The manifest: the parts of the source that the last refresh read, and where their copy is."""
+
+import datetime
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from fedeffect.data.sources.parts import Part
+from fedeffect.data.sources.source import TableError
+from fedeffect.identity.home import write_file
+from fedeffect.study.spelling import unknown
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    refreshed: datetime.datetime
+    """When the reading began."""
+    parts: tuple[Part, ...]
+    absent: tuple[str, ...] = ()
+    """The OMOP tables that the source lacks."""
+    is_omop: bool
+    version: str
+    """Of the snapshot or the store. It must never leave the site."""
+    settings: str
+    """A hash of the settings and rules by which that was made."""
+    state: str | None
+    """A hash of the source's state, if it has one that is quicker to get than its checksums."""
+    inode: int | None = None
+    """Of a source that is one file."""
+
+    def check_rows(self, expected: Mapping[str, int]) -> None:
+        """Compares each table's rows with the count of the job that exported it. A flat table is ""."""
+        tables = {part.table for part in self.parts}
+        for table, rows in expected.items():
+            if self.is_omop != bool(table):
+                raise TableError(f"Give this source's rows as --rows {'TABLE=N' if self.is_omop else 'N'}.")
+            if table not in (*tables, *self.absent):
+                raise TableError(unknown("table", table, tables))
+            if (found := sum(part.rows or 0 for part in self.parts if part.table == table)) != rows:
+                raise TableError(
+                    f"The table{f' {table}' * bool(table)} has {found:,} rows, and not {rows:,}. A file may "
+                    "be unfinished, or left over from an earlier export. Nothing was loaded."
+                )
+
+
+def read_manifest(path: Path) -> Manifest | None:
+    """None if there is none, or it is damaged."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Manifest)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+def write_manifest(path: Path, manifest: Manifest) -> None:
+    write_file(path, msgspec.json.format(msgspec.json.encode(manifest)))

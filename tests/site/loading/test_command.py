@@ -1,0 +1,128 @@
+"""`fedeffect site refresh`, beside a running node and without one, on flat tables."""
+
+import datetime
+import json
+import os
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedeffect.data.sources.source import NotRefreshed, Source
+from fedeffect.site import operator
+from fedeffect.site.decisions.store import BookStore
+from tests.end_to_end.network import fedeffect
+from tests.site.harness import Hospital, patients, until
+from tests.site.loading.homes import Site
+from tests.site.tables.test_snapshots import csv_text
+from tests.site.test_node import PROFILE
+
+
+def write_part(folder, name, seed, rows=600):
+    folder.mkdir(exist_ok=True)
+    pq.write_table(pa.table(patients(rows, seed)), folder / f"{name}.parquet")
+
+
+@pytest.fixture
+async def site(tmp_path):
+    async with Hospital(tmp_path) as hospital:
+        write_part(tmp_path / "parts", "a", 0)
+        hospital.home.configure(Source(path=str(tmp_path / "parts")), hospital.home.policy())
+        hospital.start()
+        yield hospital
+
+
+def troubles(site):
+    return [json.loads(call.body)["trouble"] for call in site.script.sent("poll")[-1:]]
+
+
+@pytest.mark.parametrize("comes_back", ["running", "restarted", "from 0.6.0"])
+async def test_a_site_says_that_it_waits_and_its_begun_studies_go_on(site, tmp_path, comes_back):
+    first = await site.script.ask("begun", PROFILE)
+    write_part(tmp_path / "parts", "b", 1)
+    if comes_back != "running":
+        site.kill()
+        if comes_back == "from 0.6.0":
+            site.home.manifest_file.unlink()
+        site.start()
+    await until(lambda: troubles(site) == ["not_refreshed"] and "fedeffect site refresh" in site.events)
+    site.script.post("new", PROFILE)
+    await until(lambda: '"retrying"' in site.events)
+    assert (await site.script.ask("begun", PROFILE, 1, pin=first.parts["pin"])).body == first.body
+    assert any("site refresh" in each.message for each in operator.check_table(site.home.path))
+    assert not [call for call in site.script.sent("summary", "refuse") if call.parts["study"] == "new"]
+    printed = fedeffect("site", "refresh", "--home", site.home.path).stdout.split()
+    assert printed.count("600") == 2 and {"a.parquet", "b.parquet"} < {*printed}
+    assert (await site.script.answer("new")).parts["table"] != first.parts["table"]
+    assert (await site.script.ask("begun", PROFILE, 2, pin=first.parts["pin"])).body == first.body
+    await until(lambda: troubles(site) == [None])
+
+
+async def test_a_refresh_that_fails_lets_new_studies_go_on_without_the_site(site, tmp_path):
+    await site.script.ask("begun", PROFILE)
+    write_part(tmp_path / "parts", "a.old", 1)
+    failed = fedeffect("site", "refresh", "--home", site.home.path, expect=2)
+    assert "a.old.parquet seems to be a copy" in failed.stderr
+    refusal = (await site.script.ask("new", PROFILE)).refusal
+    assert refusal.status == "not_estimable" and "cannot be read" in refusal.reason
+
+
+def test_the_job_s_count_finds_a_first_extract_that_was_cut(tmp_path):
+    """W30."""
+    write_part(tmp_path / "parts", "a", 0)
+    site = Site(tmp_path / "home", Source(path=str(tmp_path / "parts")), is_refreshed=False)
+    command = "site", "refresh", "--home", site.home.path, "--rows"
+    assert "has 600 rows, and not 1,200" in fedeffect(*command, "1200", expect=2).stderr
+    assert "--rows N" in fedeffect(*command, "person=600", expect=2).stderr
+    assert "whole number" in fedeffect(*command, "many", expect=2).stderr
+    with pytest.raises(NotRefreshed, match="has not been loaded"):
+        site.loader.current()
+    [part] = json.loads(fedeffect(*command, "600", "--json").stdout)["parts"]
+    assert (part["name"], part["rows"], site.loader.current().rows) == ("a.parquet", 600, 600)
+
+
+@pytest.mark.parametrize("kept", [slice(99), slice(-5), slice(None, None, -2)])
+def test_a_lone_file_is_whole_if_it_was_renamed_and_not_if_it_is_being_written(tmp_path, kept):
+    """W30: no byte tells a file that is cut at the end of a row from a shorter one."""
+    (path := tmp_path / "t.csv").write_text(csv_text())
+    site = Site(tmp_path / "home", Source(path=str(path)), is_refreshed=False)
+    assert site.loader.current().rows == 300
+    path.touch()
+    assert site.loader.current().rows == 300
+    header, *rows = csv_text().splitlines(keepends=True)
+    path.write_text(header + "".join(rows[kept]))
+    with pytest.raises(NotRefreshed):
+        site.restart().loader.current()
+    site.refresh()
+    assert site.loader.current().rows == len(rows[kept])
+    (tmp_path / "next").write_text(header + "".join(rows[:50]))
+    (tmp_path / "next").replace(path)
+    assert site.loader.current().rows == 50
+
+
+def test_the_same_rows_take_the_date_of_a_refresh_in_another_process(tmp_path):
+    write_part(tmp_path / "parts", "a", 0)
+    site = Site(tmp_path / "home", Source(path=str(tmp_path / "parts")))
+    site.loader.current()
+    os.utime(tmp_path / "parts" / "a.parquet", (1_600_000_000, 1_600_000_000))
+    site.refresh()
+    assert site.loader.current().extract_date == datetime.date.fromtimestamp(1_600_000_000)
+
+
+async def test_a_stopped_site_keeps_only_the_copies_that_studies_need(site, tmp_path):
+    first = await site.script.ask("begun", PROFILE)
+    site.kill()
+    for seed in (1, 2, 3):
+        write_part(tmp_path / "parts", "a", seed)
+        operator.refresh(site.home.path)
+    assert len([*site.home.snapshots_folder.glob("*/manifest.json")]) == 2
+    site.start()
+    assert (await site.script.ask("begun", PROFILE, 1, pin=first.parts["pin"])).body == first.body
+
+
+async def test_a_site_that_has_withdrawn_copies_nothing(site):
+    await site.script.ask("begun", PROFILE)
+    BookStore(site.home).withdraw()
+    await until(site.home.copies_gone_file.exists)
+    assert "has withdrawn" in fedeffect("site", "refresh", "--home", site.home.path, expect=2).stderr
+    assert not [*site.home.data.glob("snapshots/*")]
