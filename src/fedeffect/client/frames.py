@@ -137,6 +137,12 @@ class Frames:
         """The rows that each of the cohort's criteria excludes, in a study or a dry run."""
         return _frame(self._counted().criteria or (), Criterion.__struct_fields__).set_index("condition")
 
+    def concept_sets(self) -> pd.DataFrame:
+        """Each concept set's people, and its patients in doubt by reason, in a study or a dry run."""
+        sets = self._counted().concept_sets or ()
+        counts = [{"people": each.people, **each.doubts} for each in sets]
+        return pd.DataFrame(counts, pd.Index([each.name for each in sets], name="name"), dtype="Int64")
+
     def _counted(self) -> Estimate | Totals:
         return self._result.totals or self._result.estimate
 

@@ -41,6 +41,7 @@ def combine(
         cautions = [*unadjusted, *estimate.warnings, *cautions]
         labels = omop.labels(question, summaries)
         estimate = structs.replace(estimate, omop=sources, labels=labels, warnings=tuple(cautions))
+        estimate = structs.replace(estimate, concept_sets=omop.account(question, summaries))
     return structs.replace(estimate, opening=sha256(opening.encode()) if opening else UNSET)
 
 

@@ -55,6 +55,7 @@ def count(
         attrition=attrition,
         criteria=by_criterion(question, attrition, by_criteria, float(lost.variances[0]), lost.min_cell),
         warnings=tuple(warnings) if question.is_omop else UNSET,
+        concept_sets=omop.account(question, summaries) if question.is_omop else UNSET,
     )
 
 

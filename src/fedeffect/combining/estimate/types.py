@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from fedeffect.combining.estimate.omop import Labels, OmopSource
+from fedeffect.combining.estimate.omop import Labels, OmopSource, SetAccount
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.messages.cohort.encoding import BoundsSource
@@ -151,6 +151,7 @@ class Totals(msgspec.Struct, frozen=True, kw_only=True):
     attrition: tuple[Attrition, ...]
     criteria: tuple[Criterion, ...]
     warnings: tuple[str, ...] | UnsetType = UNSET  # about a study's concept sets, and sites' OMOP tables
+    concept_sets: tuple[SetAccount, ...] | UnsetType = UNSET
 
 
 class ArmFigure(msgspec.Struct, frozen=True):
@@ -502,6 +503,7 @@ class Estimate(msgspec.Struct, frozen=True, kw_only=True):
     secondary_outcomes: dict[str, SecondaryOutcome] | UnsetType = UNSET
     site_choice: SiteChoice | UnsetType = UNSET
     omop: dict[str, OmopSource] | UnsetType = UNSET  # for each site that sent a summary
+    concept_sets: tuple[SetAccount, ...] | UnsetType = UNSET
     labels: Labels | UnsetType = UNSET
     history: HistoryBalance | UnsetType = UNSET
     calibration: Calibration | UnsetType = UNSET

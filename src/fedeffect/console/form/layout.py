@@ -118,6 +118,7 @@ _CONCEPTS = Field(
         Field("include_only", "Concepts, without descendants"),
         Field("exclude_only", "Less these, without descendants"),
         Field("results", "A test counts only with these results"),
+        Field("ignored_results", "Other results, which are known not to count"),
         Field("during", "Only during this other set"),
         Field(
             "death", "Death counts too", labels={"false": "No", "true": "Yes", "during": "During that set"}
@@ -142,6 +143,10 @@ _LOOKBACKS = Field(
             },
         ),
         Field("unit", "Concept id of the latest value's unit"),
+        Field(
+            "other_units", "Other units, with their factors", "Such as 8749 to 0.0113, with commas between."
+        ),
+        Field("ignored_units", "Units that are not wanted"),
     ),
 )
 _COVERAGE = Field(

@@ -59,6 +59,23 @@ def attrition(counted: t.Estimate | t.Totals) -> TextTable:
     return TextTable("Attrition", ["Step", "Excluded", "Left"], lines, notes)
 
 
+def concept_sets(counted: t.Estimate | t.Totals) -> TextTable:
+    """It has no lines unless the study is of OMOP tables."""
+    lines = []
+    for each in counted.concept_sets or ():
+        people = "" if each.name is None else count(each.people) if each.people else "Few or none"
+        lines.append(Line(each.name or "Deaths, periods and people", [people, ""]))
+        lines += [Line(label(why), ["", count(many)], is_inset=True) for why, many in each.doubts.items()]
+    note = (
+        "People are those in the hospitals' whole databases with a record that counts. A patient is in "
+        "doubt if a record was dropped or cut short, or nearly matched the set. Counts are rough, and each "
+        "hospital leaves out any that is small."
+    )
+    return TextTable(
+        "Records of each concept set", ["Concept set", "People", "Patients in doubt"], lines, [note]
+    )
+
+
 def flow(paper: Paper) -> Flow:
     estimate = paper.estimate
     losses = [each for each in _losses(estimate.attrition, estimate.criteria or ()) if each.lost]

@@ -93,7 +93,7 @@ def _definitions(study: Study) -> Iterator[tuple[str, str]]:
     for name, concepts in (study.concepts or {}).items():
         yield "Concept sets", f"{name}: {set_in_words(as_set(concepts), str)}"
     for name, each in (study.lookbacks or {}).items():
-        unit = f", in unit {each.unit}" if each.unit else ""
+        unit = each.units_in_words("unit {}".format)
         yield (
             "Lookbacks",
             f"{name}: {each.take} of {each.concepts}, days {each.days[0]} to {each.days[1]}{unit}",
