@@ -57,6 +57,8 @@ class FollowUp(_Section, frozen=True, kw_only=True):
     times: dict[str, str] | UnsetType = UNSET
     """The time column of each secondary outcome or negative control that has its own."""
     on_treatment: OnTreatment | UnsetType = UNSET
+    origin: Literal["entry", "discharge"] | UnsetType = field(default=UNSET, name="from")
+    """In a study of OMOP tables, whether days at risk count from day 0 or from the entry episode's end."""
 
     @property
     def competing_column(self) -> str:

@@ -21,7 +21,8 @@ def as_written(study: Study) -> dict[str, Any]:
     del document["treatment"], document["outcome_type"]
     if not document["covariates"]:
         del document["covariates"]
-    return document | {"follow_up": {"horizon": design_of(study).horizon}}
+    kept = {key: value for key, value in document["follow_up"].items() if key == "from"}
+    return document | {"follow_up": {"horizon": design_of(study).horizon} | kept}
 
 
 def unlowered(study: Study) -> Study:
@@ -51,5 +52,5 @@ def _without_defaults(value: Any) -> Any:
     for field in structs.fields(value):
         default = field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
         if getattr(value, field.name) != default:
-            written[field.name] = _without_defaults(getattr(value, field.name))
+            written[field.encode_name] = _without_defaults(getattr(value, field.name))
     return written

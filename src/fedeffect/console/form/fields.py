@@ -58,7 +58,9 @@ def typed(field: Field, scope: Sequence[inspect.Type]) -> Field:
     """The field, with the type and the default that its key has in any of these structs."""
     options, default = scope, None
     for name in field.key.split("."):
-        declared = [each for option in options for each in getattr(option, "fields", ()) if each.name == name]
+        declared = [
+            each for option in options for each in getattr(option, "fields", ()) if each.encode_name == name
+        ]
         if not declared:
             raise KeyError(field.key)
         options, default = _options(declared[0].type), declared[0].default

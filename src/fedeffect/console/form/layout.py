@@ -121,6 +121,12 @@ _CONCEPTS = Field(
         Field("ignored_results", "Other results, which are known not to count"),
         Field("during", "Only during this other set"),
         Field(
+            "gap_days",
+            "Join records into one episode across gaps of",
+            "In days. With 0, transfers make one stay.",
+        ),
+        Field("next", "Or: the next episode of the entry event's set", "Its name, as for a readmission."),
+        Field(
             "death", "Death counts too", labels={"false": "No", "true": "Yes", "during": "During that set"}
         ),
     ),
@@ -260,6 +266,9 @@ def _omop(design: str) -> list[Section]:
     ]
     if design == "new_users":
         at_risk = [_ON_TREATMENT, Field("new_users.landmark_days", "Start after day", default=0), *at_risk]
+    else:
+        origins = {"entry": "Day 0", "discharge": "Discharge, which is the entry episode's last day"}
+        at_risk = [Field("follow_up.from", "Count follow-up from", default="entry", labels=origins), *at_risk]
     adjusted = "Age, sex, year, common measurements and all of a patient's history are always adjusted for."
     adjustment = (
         Field("covariates", "Known confounders", adjusted, among="history", has_search=True),

@@ -55,7 +55,9 @@ def readings(design: Design, names: Collection[str]) -> Iterator[Reading]:
     for name in names:
         yield Reading(name, None)
         if name in design.outcomes or name in design.censoring:
-            yield Reading(name, (design.landmark + 1, design.horizon))
+            yield Reading(
+                name, (design.landmark + 1, LONGEST_DAYS if design.from_discharge else design.horizon)
+            )
         elif name not in design.arms:
             yield Reading(name, (-LONGEST_DAYS, -1), design.flag(name))
     for column, lookback in design.lookbacks.items():

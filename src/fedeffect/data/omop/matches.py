@@ -11,7 +11,7 @@ It leaves two tables.
 
 from collections.abc import Collection, Iterable
 
-from fedeffect.data.omop import cdm, near
+from fedeffect.data.omop import cdm, near, stays
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.manifest import Problem, Unusable
@@ -55,7 +55,9 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
     names = _early(design, resolved)
     _add(engine, tables, design, resolved, names, None)
     _add_deaths(engine, tables, design, [name for name in names if design.concepts[name].death == "during"])
+    stays.merge_episodes(engine, design, [name for name in names if not design.concepts[name].during])
     _keep_during(engine, design)
+    stays.merge_episodes(engine, design, [name for name in names if design.concepts[name].during])
     _add_deaths(engine, tables, design, [name for name in names if design.concepts[name].death is True])
 
 
@@ -64,10 +66,16 @@ def find_other_matches(
 ) -> None:
     """For the remaining sets, among these people alone."""
     _add(engine, tables, design, resolved, resolved.members.keys() - _early(design, resolved), people)
+    stays.drop_transfers(engine, design, resolved)
 
 
 def _early(design: Design, resolved: Resolved) -> set[str]:
-    return {*design.arms, *design.qualified, *design.censoring, *design.lasting} - resolved.problems.keys()
+    names = {*design.arms, *design.qualified, *design.censoring, *_lasting(design, resolved)}
+    return names - resolved.problems.keys()
+
+
+def _lasting(design: Design, resolved: Resolved) -> set[str]:
+    return design.lasting.union(stays.stay_sets(design, resolved))
 
 
 def in_sets(design: Design, names: Iterable[str]) -> str:
@@ -99,9 +107,10 @@ def _add(
         CREATE TEMP TABLE found AS
             SELECT *, 0::BIGINT AS result, true AS has_end, NULL::VARCHAR AS missed FROM matches LIMIT 0"""
     )
+    lasting = _lasting(design, resolved)
     for domain in resolved.domains_of(names):
         table = cdm.EVENTS[domain]
-        lasts = domain in _LAST_DAYS and domain in resolved.domains_of(design.lasting.intersection(names))
+        lasts = domain in _LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
         rows = records_of(tables, domain, people or Among("concept", "SELECT concept FROM sought"))
         engine.run(
             f"""INSERT INTO found SELECT place, person, concept, day,
@@ -114,12 +123,12 @@ def _add(
                 AND {f"person IN ({people.query})" if people else "true"}""",
             domain=DOMAINS.index(domain),
         )
-        is_unread = f"last_day = {cdm.UNREAD} AND missed IS NULL AND {in_sets(design, design.lasting)}"
+        is_unread = f"last_day = {cdm.UNREAD} AND missed IS NULL AND {in_sets(design, lasting)}"
         if lasts and engine.rows(f"FROM found WHERE {is_unread} LIMIT 1"):
             raise Unusable(Problem(f"The site's column {fault_of(table, 'last_day')}"))
     for name in sorted(name for name in names if design.concepts[name].results):
         _judge_results(engine, tables, design, name)
-    if outcomes := {*design.outcomes}.intersection(names).difference(design.lasting):
+    if outcomes := {*design.outcomes}.intersection(names).difference(lasting):
         _miss_posthumous(engine, tables, in_sets(design, outcomes))
     engine.run(
         """INSERT INTO matches SELECT * EXCLUDE (result, has_end, missed) FROM found

@@ -1,8 +1,8 @@
 """Finds each patient's day 0, arm and follow-up.
 
-It leaves the table `cohort (row, person, day0, observed_from, at_risk)` of those who meet the design's rules,
-and `exposed (person)` of all who have a record that could be a day 0, with their `persons`,
- `deaths` and `starts`.
+It leaves the table `cohort (row, person, day0, observed_from, origin, at_risk)` of those who meet the
+design's rules, who are at risk after day `origin` and up to day `at_risk`. It also leaves `exposed (person)`,
+of all who have a record that could be a day 0, with their `persons`, `deaths` and `starts`.
 """
 
 import datetime
@@ -20,6 +20,7 @@ from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Witnesses
 from fedeffect.data.omop.periods import merged, observe
+from fedeffect.data.omop.stays import find_discharges
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact.random import Keys
@@ -54,18 +55,21 @@ def find_patients(
     _find_exposed(engine, tables, design)
     observe(engine, tables, EXPOSED, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
     engine.put("outages", {"paused": (), "resumed": (), "hides_past": (), "ends_follow_up": ()})
-    keys, found = _placed(engine, design)
+    keys, found = _placed(engine, design, resolved)
     left = note_outages(engine, tables, design, resolved, access, _witnesses(design, found), EXPOSED)
     [(has_outage,)] = engine.rows("SELECT count(*) > 0 FROM outages")
     if has_outage:
-        keys, found = _placed(engine, design)
+        keys, found = _placed(engine, design, resolved)
     first, last = _study_period(design)
     found[columns.IN_PERIOD] = (first <= found["day0"]) & (found["day0"] <= last)
     if design.index.study_period:
         found[columns.STUDY_DAY] = found["day0"] - first
-    rows = np.flatnonzero(found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD])
-    kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from")}
-    engine.put("cohort", {"row": rows, **kept, "at_risk": found[columns.DAYS_AT_RISK][rows]})
+    is_stay = found[columns.STAYED] if design.from_discharge else found.pop(columns.STAYED)
+    rows = np.flatnonzero(
+        found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD] & is_stay
+    )
+    kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from", "origin", "at_risk")}
+    engine.put("cohort", {"row": rows, **kept})
     dense = {name: values.astype(np.float32) for name, values in found.items()}
     return Patients(keys, dense, has_outage, left)
 
@@ -75,7 +79,7 @@ def _study_period(design: Design) -> tuple[int, int]:
     return (first - _EPOCH).days, (last - _EPOCH).days
 
 
-def _placed(engine: Engine, design: Design) -> tuple[Keys, _Found]:
+def _placed(engine: Engine, design: Design, resolved: Resolved) -> tuple[Keys, _Found]:
     """Every record of the two sets that decide the arms is among the `exposures`."""
     engine.run(
         f"""DROP TABLE IF EXISTS starts; CREATE TEMP TABLE exposures AS
@@ -88,6 +92,7 @@ def _placed(engine: Engine, design: Design) -> tuple[Keys, _Found]:
         _start_at_entry(engine, design.entry)
     else:
         _start_new_users(engine, design)
+    find_discharges(engine, design, resolved)
     _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
     found = _followed(engine, design)
     engine.run("DROP TABLE exposures; DROP TABLE ends")
@@ -110,7 +115,7 @@ def _witnesses(design: Design, found: _Found) -> Witnesses:
     day0 = found["day0"][rows].astype(np.int64)
     lookback = max(design.index.prior_observation_days, _LEAST_LOOKBACK)
     first_day = day0 + np.maximum(found["observed_from"][rows], -lookback)
-    return Witnesses(found["person"][rows], day0, first_day, day0 + found[columns.DAYS_AT_RISK][rows])
+    return Witnesses(found["person"][rows], day0, first_day, day0 + found["at_risk"][rows])
 
 
 def _find_exposed(engine: Engine, tables: Tables, design: Design) -> None:
@@ -221,13 +226,19 @@ def _followed(engine: Engine, design: Design) -> _Found:
             year AS {columns.INDEX_YEAR},
             CASE WHEN {IS_AGE} THEN age::FLOAT END AS {columns.AGE},
             coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
+            CASE WHEN $is_from_discharge THEN least(coalesce(discharged, day0), death) - day0 ELSE 0
+            END AS origin,
+            origin > $landmark OR NOT $is_from_discharge AS {columns.STAYED},
             CASE WHEN {columns.OBSERVED}
-                THEN least(day0 + $horizon, last_day, death, stopped, censored) - day0 ELSE 0
-            END AS {columns.DAYS_AT_RISK},
-            {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + {columns.DAYS_AT_RISK} AS {columns.DIED}
+                THEN least(day0 + origin + $horizon, last_day, death, stopped, censored) - day0 ELSE 0
+            END AS at_risk,
+            {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + at_risk AS {columns.DIED},
+            greatest(at_risk - origin, ({columns.DIED} AND $is_from_discharge)::INT) AS {columns.DAYS_AT_RISK}
         FROM aged LEFT JOIN (SELECT person, day AS death FROM deaths) USING (person)
             LEFT JOIN spans USING (person) LEFT JOIN ends USING (person)
-            LEFT JOIN censorings USING (person)""",
+            LEFT JOIN censorings USING (person) LEFT JOIN discharges USING (person)""",
+        is_from_discharge=design.from_discharge,
+        landmark=design.landmark,
         sexes=list(cdm.SEX_CONCEPTS),
         prior=design.index.prior_observation_days,
         horizon=design.horizon,

@@ -71,7 +71,7 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[C
             count(deaths.person) FILTER (is_undated(day)),
             count(*) FILTER (day < starts.day0 AND NOT is_undated(day)),
             count(*) FILTER (day = cohort.day0 + at_risk), count(at_risk),
-            count(*) FILTER (at_risk < $horizon AND cohort.day0 + at_risk NOT IN ({_END_OF_DATA}))
+            count(*) FILTER (at_risk - origin < $horizon AND cohort.day0 + at_risk NOT IN ({_END_OF_DATA}))
         FROM starts LEFT JOIN deaths USING (person) LEFT JOIN cohort USING (person)
         WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
         horizon=design.horizon,
@@ -96,11 +96,11 @@ def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int
     Patients who leave go on dying at a steady rate, and so do those whose period ends because the data do.
     """
     [(soon, later)] = engine.rows(
-        f"""SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + $horizon),
+        f"""SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + origin + $horizon),
             count(*) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
         FROM cohort JOIN observed USING (person) JOIN deaths USING (person) JOIN {ARMS} USING (person)
         WHERE treated = coalesce($arm::BOOLEAN, treated) AND last_day = day0 + at_risk
-            AND at_risk < $horizon AND day > last_day AND last_day NOT IN ({_END_OF_DATA})""",
+            AND at_risk - origin < $horizon AND day > last_day AND last_day NOT IN ({_END_OF_DATA})""",
         days=days,
         arm=arm,
         horizon=design.horizon,

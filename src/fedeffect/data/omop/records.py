@@ -72,7 +72,8 @@ def gather(engine: Engine, tables: Tables, design: Design, access: Access) -> No
             domain=DOMAINS.index(domain),
         )
     engine.run(
-        """CREATE TEMP TABLE named AS SELECT place, row, concept, day - day0 AS day, domain, value, unit
+        """CREATE TEMP TABLE named AS
+            SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin
             FROM matches JOIN cohort USING (person) WHERE day <= day0 + at_risk;
         CREATE TEMP VIEW covariates AS FROM records
         WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
@@ -90,10 +91,12 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     engine.put("outcomes", {"place": [names.index(name) for name in design.outcomes]})
     is_prior = f"day <= {design.landmark:d}"
     washout = design.index.outcome_washout_days
-    counts = "true" if washout is UNSET else f"day > {design.landmark - washout:d} OR domain IS NULL"
+    counts = "true" if washout is UNSET else f"day > {design.landmark - washout:d}"
+    counts = f"({counts} AND ({is_prior} OR day > origin)) OR domain IS NULL"  # which is a death
     yield from _entries(
         engine,
-        f"""SELECT place AS id, 0 AS unit, row, min(CASE WHEN {is_prior} THEN {PRIOR} ELSE day END) AS value
+        f"""SELECT place AS id, 0 AS unit, row,
+            min(CASE WHEN {is_prior} THEN {PRIOR} ELSE greatest(day - origin, 1) END) AS value
         FROM named JOIN outcomes USING (place) WHERE {counts} GROUP BY place, row""",
         lambda place, _: names[place],
     )

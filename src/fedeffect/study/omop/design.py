@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec import UNSET, Struct
+from msgspec.structs import replace
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
@@ -37,6 +38,8 @@ class Design(Struct, frozen=True):
     outcomes: tuple[str, ...]
     """The main outcome first, then the secondary ones and the negative controls."""
     horizon: int
+    from_discharge: bool = False
+    """Whether the horizon and the days at risk count from the entry episode's last day."""
 
     @property
     def index(self) -> NewUsers | Entry:
@@ -76,13 +79,16 @@ class Design(Struct, frozen=True):
         """Those whose records' ends matter."""
         names = {each.during for each in self.concepts.values() if each.during}
         names |= {each.concepts for each in self.lookbacks.values() if each.take == "days"}
-        if self.index.washout_days is not UNSET or (self.new_users and self.new_users.on_treatment):
+        names |= {name for name, each in self.concepts.items() if each.gap_days is not None}
+        if self.index.washout_days is not UNSET:
             names |= {*self.arms}
-        return names
+        return names.union(self.timed)
 
     @property
     def timed(self) -> tuple[str, ...]:
         """Those of them whose records' ends decide a patient's time at risk."""
+        if self.from_discharge or any(each.next for each in self.concepts.values()):
+            return self.arms[:1]
         return self.arms if self.new_users and self.new_users.on_treatment else ()
 
     @property
@@ -109,6 +115,7 @@ class Design(Struct, frozen=True):
         applies = {
             columns.ONE_DRUG: self.new_users is not None,
             columns.IN_PERIOD: self.index.study_period is not None,
+            columns.STAYED: self.from_discharge,
         }
         return tuple(rule for rule in columns.RULES if applies.get(rule, True))
 
@@ -140,6 +147,11 @@ def design_of(question: Question) -> Design:
     """For a question that `is_omop`."""
     assert question.follow_up
     concepts = {name: as_set(given) for name, given in sorted((question.concepts or {}).items())}
+    concepts |= {
+        name: replace(concepts[each.next], next=each.next)
+        for name, each in concepts.items()
+        if each.next and each.next in concepts
+    }
     lookbacks = dict(sorted((question.lookbacks or {}).items()))
     horizon = math.floor(question.follow_up.horizon)
     return Design(
@@ -149,6 +161,7 @@ def design_of(question: Question) -> Design:
         lookbacks,
         outcomes_of(question),
         horizon,
+        question.follow_up.origin == "discharge",
     )
 
 

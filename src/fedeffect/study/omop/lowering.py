@@ -14,8 +14,8 @@ from msgspec.structs import astuple, replace
 from fedeffect.study.grammar import and_terms, as_term, renamed
 from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.design import Design, design_of
-from fedeffect.study.omop.sections import LONGEST_DAYS, ConceptSet, Entry, NewUsers, Window
+from fedeffect.study.omop.design import Design, design_of, outcomes_of
+from fedeffect.study.omop.sections import LONGEST_DAYS, ConceptSet, Entry, NewUsers, Window, as_set
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 
@@ -28,6 +28,7 @@ MAX_CONCEPT_IDS = 20_000
 MAX_LOOKBACKS = 200
 MAX_WINDOWS = 8
 
+_ANY_DEATH = ConceptSet(death=True)
 _NAME = re.compile(r"[a-z_][a-z0-9_]{0,99}")
 _WORDS = ("and", "or", "not", "in", "is", "null", "like", "between", "true", "false")
 
@@ -41,6 +42,10 @@ def with_implied_keys(document: object) -> object:
         for section in ("concepts", "lookbacks"):
             if section in document:
                 raise StudyError(f"[{section}] needs a design: a [new_users] or an [entry] section.")
+        if isinstance(document.get("follow_up"), dict) and "from" in document["follow_up"]:
+            raise StudyError(
+                "`follow_up.from` needs an [entry] section. A flat table's times have their origin."
+            )
         return document
     if len(designs) > 1:
         raise StudyError("A study has one design: [new_users] or [entry], but not both.")
@@ -60,7 +65,12 @@ def with_implied_keys(document: object) -> object:
         "landmark": None,
     }
     index = document[designs[0]]
-    if isinstance(index, dict) and (designs == ["entry"] or index.get("landmark_days")):
+    if follow_up.get("from") == "discharge":  # the design's own rules then apply the landmark
+        if designs != ["entry"]:
+            raise StudyError(
+                '`follow_up.from = "discharge"` needs an [entry] section, whose event is a stay.'
+            )
+    elif isinstance(index, dict) and (designs == ["entry"] or index.get("landmark_days")):
         timing |= {"treatment_time": columns.DAYS_TO_TREATMENT, "landmark": index.get("landmark_days")}
     implied = {"treatment": columns.TREATED, "outcome_type": "survival"}
     for prefix, given, wanted in (("", document, implied), ("follow_up.", follow_up, timing)):
@@ -74,9 +84,10 @@ def lowered(study: Study) -> Study:
     """A folded study, with its design's rules in its cohort and its concept sets' columns in place."""
     if not study.is_omop:
         return study
-    study = _with_folded_sections(study)
+    study = _with_risk_of_death(_with_folded_sections(study))
     follow_up = study.follow_up
     assert follow_up
+    _check_next(study)
     _check_horizon(follow_up)
     design = design_of(study)
     _check_concepts(design)
@@ -92,13 +103,45 @@ def lowered(study: Study) -> Study:
         covariates += (columns.NO_PRIOR_OUTCOME,)
     return replace(
         study,
-        follow_up=replace(follow_up, times=times or UNSET),
+        follow_up=replace(
+            follow_up, times=times or UNSET, origin="discharge" if design.from_discharge else UNSET
+        ),
         cohort=_with_rules(design, study.cohort and renamed(study.cohort, flags)),
         covariates=tuple(dict.fromkeys(covariates)),
         modifiers=modifiers,
         subgroups={name: renamed(text, flags) for name, text in study.subgroups.items()},
         derived={name: renamed(text, flags) for name, text in (study.derived or {}).items()} or UNSET,
     )
+
+
+def _with_risk_of_death(study: Study) -> Study:
+    """Those who die in hospital are never readmitted, so a study from discharge also reports deaths."""
+    assert study.follow_up
+    concepts, secondary = study.concepts or {}, study.secondary_outcomes or ()
+    deaths = [name for name, each in concepts.items() if each == _ANY_DEATH]
+    if study.follow_up.origin != "discharge" or {*deaths} & {*outcomes_of(study)}:
+        return study
+    name = next(iter(deaths), "death_from_any_cause")
+    return replace(study, concepts={name: _ANY_DEATH} | concepts, secondary_outcomes=(*secondary, name))
+
+
+def _check_next(study: Study) -> None:
+    for name, each in (study.concepts or {}).items():
+        if not (isinstance(each, ConceptSet) and each.next):
+            continue
+        if each != ConceptSet(next=each.next):
+            raise StudyError(f"The concept set {name!r} has `next`, so it can have no other key.")
+        if not study.entry or each.next != study.entry.event or each.next == name:
+            raise StudyError(
+                f"In the concept set {name!r}, `next` must name the `event` of an [entry] section."
+            )
+        others = (
+            *(lookback.concepts for lookback in (study.lookbacks or {}).values()),
+            *(as_set(other).during for other in (study.concepts or {}).values()),
+            *(study.entry.censor_at or ()),
+        )
+        if name in others or name == study.entry.treatment:
+            raise StudyError(f"The concept set {name!r} has `next`, so it can only be an outcome.")
 
 
 def _with_rules(design: Design, cohort: str | None) -> str:
@@ -110,8 +153,10 @@ def _with_folded_sections(study: Study) -> Study:
     lookbacks = _by_folded_name("lookbacks", study.lookbacks or {})
     concepts = _by_folded_name("concepts", study.concepts or {})
     for name, each in concepts.items():
-        if isinstance(each, ConceptSet) and each.during:
-            concepts[name] = replace(each, during=fold(each.during))
+        if isinstance(each, ConceptSet) and (each.during or each.next):
+            concepts[name] = replace(
+                each, during=each.during and fold(each.during), next=each.next and fold(each.next)
+            )
     study = replace(
         study,
         concepts=concepts,
@@ -213,7 +258,7 @@ def _check_index(design: Design) -> None:
         _check_window("`covariate_days`", window.days, 0)
     if index.study_period and index.study_period[0] > index.study_period[1]:
         raise StudyError("`study_period` must give its first date, and then its last.")
-    if design.landmark >= design.horizon:
+    if design.landmark >= design.horizon and not design.from_discharge:
         raise StudyError("`landmark_days` must be before the horizon.")
 
 
@@ -250,6 +295,10 @@ def _check_lookbacks(design: Design) -> None:
         raise StudyError(f"[lookbacks] may have at most {MAX_LOOKBACKS} entries.")
     for name, lookback in design.lookbacks.items():
         _check_window(f"The lookback {name!r}", lookback.days, design.landmark)
+        if lookback.take == "latest" and design.concepts[lookback.concepts].gap_days is not None:
+            raise StudyError(
+                f"The lookback {name!r} takes a value, which a set with `gap_days` does not have."
+            )
         if (lookback.take == "latest") != (lookback.unit is not None):
             raise StudyError(
                 f'In the lookback {name!r}, take = "latest" and `unit` need each other. The unit is a '

@@ -41,6 +41,10 @@ class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
     """What a site's vocabulary may call the local ids that the set lists."""
     during: str | None = None
     """Another set. A record counts only on a day that one of that set's records covers."""
+    gap_days: Days | None = None
+    """Records make one episode if they overlap, touch, or leave at most so many days uncovered."""
+    next: str | None = None
+    """The entry event's set. This outcome is its first episode that starts after the entry episode's end."""
     death: bool | Literal["during"] = False
     """Whether the patient's death counts as a record too: any death, or only one `during` that set."""
 
@@ -64,6 +68,8 @@ def as_set(concepts: ConceptIds | ConceptSet) -> ConceptSet:
 
 
 def set_in_words(concepts: ConceptSet, name: Callable[[int], str]) -> str:
+    if concepts.next:
+        return f"the next {concepts.next}"
     lists = {
         "{}, with descendants": concepts.include,
         "{} alone": concepts.include_only,
@@ -74,6 +80,8 @@ def set_in_words(concepts: ConceptSet, name: Callable[[int], str]) -> str:
     parts = [wording.format(", ".join(map(name, ids))) for wording, ids in lists.items() if ids]
     if concepts.during and parts:
         parts.append(f"only during {concepts.during}")
+    if concepts.gap_days is not None:
+        parts.append(f"joined across gaps of up to {concepts.gap_days} days")
     if concepts.death:
         parts.append(f"or {death_in_words(concepts)}" if parts else death_in_words(concepts))
     return "; ".join(parts)

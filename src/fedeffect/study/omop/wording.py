@@ -31,9 +31,10 @@ def design_by_component(question: Question) -> Iterator[tuple[str, str]]:
 def _strategies(design: Design) -> Iterator[str]:
     first, second = design.arms
     if design.entry:
+        still = "in hospital" if design.from_discharge else "at risk"
         yield (
             f"Day 0 is a patient's first record of {first}. Those given {second} by day {design.landmark} "
-            "are compared with the rest, among those still at risk after that day."
+            f"are compared with the rest, among those still {still} after that day."
         )
     else:
         yield f"New users of {first} are compared with new users of {second}. Day 0 is the first exposure."
@@ -54,7 +55,9 @@ def _eligibility(design: Design) -> Iterator[str]:
         )
     if design.new_users:
         yield "Those who start both drugs on day 0 are left out."
-    if index.outcome_washout_days is UNSET:
+    if design.concepts[design.outcomes[0]].next:
+        yield f"An earlier {design.arms[0]} leaves nobody out."
+    elif index.outcome_washout_days is UNSET:
         yield "An earlier outcome leaves a patient out, for that outcome alone."
     elif index.outcome_washout_days:
         yield (
@@ -66,12 +69,16 @@ def _eligibility(design: Design) -> Iterator[str]:
 
 
 def _outcome(design: Design) -> Iterator[str]:
-    yield f"The outcome is a first {design.outcomes[0]} after day {design.landmark}."
+    start = "discharge" if design.from_discharge else f"day {design.landmark}"
+    yield f"The outcome is a first {design.outcomes[0]} after {start}."
     yield from _qualifications(design, design.outcomes[0])
 
 
 def _follow_up(design: Design) -> Iterator[str]:
-    yield f"Follow-up ends at day {design.horizon}, at death, or when observation ends."
+    end = f"{design.horizon} days after discharge" if design.from_discharge else f"at day {design.horizon}"
+    yield f"Follow-up ends {end}, at death, or when observation ends."
+    if design.from_discharge:
+        yield "A transfer is no discharge. A patient who dies in hospital counts as dying on the first day."
     if design.censoring:
         yield f"It is censored at a record of {' or '.join(design.censoring)}."
     if design.new_users and (rule := design.new_users.on_treatment):
@@ -86,6 +93,10 @@ def _follow_up(design: Design) -> Iterator[str]:
 
 def _qualifications(design: Design, name: str) -> Iterator[str]:
     concepts = design.concepts[name]
+    if concepts.next:
+        yield f"It is the next {concepts.next} that starts after the one of day 0 has ended."
+    elif concepts.gap_days is not None:
+        yield f"Records of {name} with at most {concepts.gap_days} days between them are one episode."
     if concepts.results:
         yield f"A test counts as {name} only with one of the listed results."
     if concepts.during and concepts.included:
