@@ -107,6 +107,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
 | [dictionary](dictionary.md) | How is a column's meaning declared, and not guessed? |
+| [declarations](declarations.md) | Who says which reading of a table is right, and what does a result say until then? |
 | [decision-log](decision-log.md) | How do a hospital's decisions hold through standbys, old disks and restores? |
 | [sealed-sums](sealed-sums.md) | How can coordinators open a total, and no site's own sums? |
 | [sealed-sums-review](sealed-sums-review.md) | What did a review of the sealed sums find? |

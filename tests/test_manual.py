@@ -32,6 +32,10 @@ def test_an_example_is_accepted(tmp_path, text):
     if "source" in document:
         home.settings_file.write_text(text)
         assert home.source().path or home.source().postgres
+    elif text.startswith("# declarations.toml"):
+        home.settings_file.write_text('source.path = "extract.csv"')
+        (tmp_path / "declarations.toml").write_text(text)
+        assert home.source().declared
     elif "url" in document:
         (tmp_path / "proxy.toml").write_text(text)
         assert Proxy.of(home).options("c1")

@@ -184,6 +184,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [series-freezes-coordinators](series-freezes-coordinators.md) | One analyst's large series froze every coordinator |
 | [sound-hospitals-refused](sound-hospitals-refused.md) | Hospitals with other patients were refused as miscoded |
 | [started-in-closed-folder](started-in-closed-folder.md) | No export worked if a coordinator could not enter its working folder |
+| [longer-follow-up-taken-for-other-units](longer-follow-up-taken-for-other-units.md) | A site that followed patients for longer was refused for other units |
 | [survival-negative-one-site](survival-negative-one-site.md) | Negative follow-up times were refused for the wrong cause |
 | [up-hangs-on-revoked-site](up-hangs-on-revoked-site.md) | `up` waited for ever for a revoked site |
 | [wide-study-passes-memory-limit](wide-study-passes-memory-limit.md) | One study took a site to twice its memory limit |

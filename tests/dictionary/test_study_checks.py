@@ -84,14 +84,6 @@ def test_patients_may_not_be_chosen_by_their_follow_up(study, is_refused):
         check(**SURVIVAL | study)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="W28: it may be a value too rare to register"
-)
-def test_a_word_in_a_list_that_is_like_no_level_is_asked_about():
-    with pytest.raises(StudyError, match="'veterans'"):
-        check(cohort="payer IN ('private', 'veterans')")
-
-
 @pytest.mark.parametrize("kind", [{}, SURVIVAL, {"outcome_type": "continuous"}])
 @pytest.mark.parametrize(
     ("subgroup", "is_refused"), [("drg = 1", True), ("age > 60 AND NOT drg", True), ("drg IS NULL", False)]

@@ -139,3 +139,18 @@ def after_earlier_bleeds(sizes, swayed=2.0, seed=0, **changes):
 def test_the_arms_stay_balanced_without_those_who_had_a_secondary_outcome_before(estimand):
     found = after_earlier_bleeds([15_000] * 2, estimand=estimand)
     assert errors(found.effect, 0) < 3 and errors(found.hazard_ratio, 1) < 3
+
+
+@pytest.mark.parametrize(("days", "unit", "is_in"), [(420, 1, True), (150, 1 / 7, False), (150, 24, False)])
+def test_a_site_that_follows_its_patients_for_longer_is_not_taken_for_other_units(days, unit, is_in):
+    rng, sites = np.random.default_rng(0), {}
+    for name, (followed, scale) in zip("abcd", [(150, 1)] * 3 + [(days, unit)], strict=True):
+        day = np.where(rng.random(1000) < 0.25, np.ceil(rng.exponential(60, 1000)), 10**6)
+        end = rng.integers(followed - 20, followed + 20, 1000)
+        sites[name] = {"age": rng.normal(size=1000), "treated": rng.random(1000) < 0.5}
+        sites[name] |= timed("stroke", day * scale, end * scale)
+    asked = study("stroke", "bleed") | {
+        "secondary_outcomes": [],
+        "follow_up": {"time": "to_stroke", "horizon": 90},
+    }
+    assert (not Hospitals(sites).run(asked).non_contributors) == is_in

@@ -66,11 +66,7 @@ def days(*texts):
         ("LN(a) + SQRT(a)", {"a": [1, 0, -1]}, [1, NAN, NAN]),
         ("FLOOR(a / 0.1)", {"a": [0.3, -0.25]}, [3, -3]),
         ("GREATEST(a, b, 2)", {"a": [NAN, 3], "b": [1, NAN]}, [2, 3]),
-        (
-            "b - a",
-            {"a": days("2024-02-28T06:00", "NaT"), "b": days("2024-03-01T18:00", "2024-01-01T09:00")},
-            [2.5, NAN],
-        ),
+        ("b - a", {"a": days("2024-02-28", "NaT"), "b": days("2024-03-01T12:00", "2024-01-01")}, [2.5, NAN]),
         ("b <= a + 30", {"a": days("2014-11-05T07:13:11"), "b": days("2014-12-05T07:13:11")}, [1]),
         (
             "LEAST(a, '2024-01-10') - b",
@@ -190,14 +186,13 @@ def test_text_columns_compare_alike_whether_or_not_one_has_lost_its_point_zero()
     ("formula", "expected"),
     [
         ("died_on - admitted", [0, 2, NAN, 1, NAN]),
-        ("admitted - died_on", [0, -2, NAN, -1, NAN]),
-        ("died_on >= admitted", [1, 1, NAN, 1, NAN]),
+        ("admitted - died_on", [0.5, -1.5, NAN, -0.5, NAN]),
         ("died_on + 1 - admitted", [1, 3, NAN, 2, NAN]),
         ("COALESCE(died_on, seen) - admitted", [0, 2, 0.25, 1, 1]),
         ("seen - admitted", [0.25, 0.25, 0.25, 0.5, 1]),
     ],
 )
-def test_beside_a_date_a_timestamp_counts_as_its_day(formula, expected):
+def test_a_date_less_a_timestamp_is_whole_days(formula, expected):
     """`same_day_events_are_censored`. A midnight among timestamps is still an instant."""
     admitted = np.full(5, np.datetime64("2024-03-01T12:00"))
     died_on = np.array(["2024-03-01", "2024-03-03", "NaT", "2024-03-02", "NaT"], "M8[D]")

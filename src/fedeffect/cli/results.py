@@ -111,7 +111,7 @@ def _counts(counts: Sequence[SiteCount]) -> Table:
 
 def _published(result: Shown, truths: Truths | None, full: bool) -> Iterator[RenderableType]:
     # Here, since they load NumPy, which `--json` can do without.
-    from fedeffect.console.paper import contents, effects, methods, sites
+    from fedeffect.console.paper import checks, contents, effects, methods, sites
     from fedeffect.console.paper.answer import Paper
 
     paper = Paper.of(result)
@@ -131,6 +131,8 @@ def _published(result: Shown, truths: Truths | None, full: bool) -> Iterator[Ren
                 yield laid_out(numbers)
     elif paper.estimate.secondary_outcomes and len(paper.estimate.secondary_outcomes) < _FEW:
         yield laid_out(_effects_alone(effects.outcomes(paper)))
+    if paper.publication.guesses and not full:
+        yield laid_out(checks.guesses(paper))
     if paper.estimate.subgroups and (truths or (not full and len(paper.estimate.subgroups) < _FEW)):
         made = _effects_alone(effects.subgroups(paper))
         if truths:

@@ -46,8 +46,8 @@ def finish_series(result: SeriesResult, as_json: bool) -> None:
 def _parts(series: Series) -> Iterator[RenderableType]:
     yield ""
     yield table(
-        ["Study", "<Id", "Changes"],
-        ([member.name, member.study, "; ".join(member.changes)] for member in series.members),
+        ["Study", "<Id", "Changes and limits"],
+        ([member.name, member.study, "; ".join(compare.definition(member))] for member in series.members),
     )
     for comparison in compare.comparisons(series):
         yield laid_out(comparison, annotated=False)

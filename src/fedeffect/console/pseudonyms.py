@@ -12,6 +12,7 @@ import msgspec
 from fedeffect.combining.estimate import types as t
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.console.spellings import Spellings, is_distinctive, letters
+from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.study.model import Coverage, SiteChoice, Study
 from fedeffect.wire.shown import Publication
 from fedeffect.wire.study_api import Figures, Member, Progress, Series, SiteCount, Status
@@ -44,6 +45,7 @@ _FIELDS: dict[_Holds, dict[type, tuple[str, ...]]] = {
         t.Subgroup: ("omitted",),
         t.Contrast: ("omitted",),
         t.Omission: ("sites",),
+        ListedGuess: ("sites",),
         Series: ("waiting_for",),
         Coverage: ("required",),
         SiteChoice: ("only", "exclude"),
@@ -54,6 +56,7 @@ _FIELDS: dict[_Holds, dict[type, tuple[str, ...]]] = {
         t.Diagnostic: ("sentence",),
         t.TableOne: ("sentence",),
         t.Trimmed: ("sentence",),
+        ListedGuess: ("sentence",),
         Figures: ("warnings",),
     },
     _Holds.REASON: dict.fromkeys((t.Site, Member, Status, SiteCount), ("reason",)),

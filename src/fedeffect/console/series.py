@@ -60,9 +60,7 @@ def _line(member: Member, scale: Scale, linked: bool) -> Line:
     cells = [wording.count(None)] * 2
     if figures:
         cells = [wording.count(figures.rows), figure(f"{figures.contributed:,} of {figures.sites:,}")]
-    remarks = list(member.changes)
-    if figures and figures.outcomes:
-        remarks += limits(figures, figures.outcomes[0])
+    remarks = definition(member)
     if member.is_open or member.version > 1:
         remarks.insert(0, f"Version {member.version}" + "; late sites may add another" * member.is_open)
     return Line(
@@ -73,6 +71,12 @@ def _line(member: Member, scale: Scale, linked: bool) -> Line:
         remark="; ".join(remarks),
         link=f"study?id={member.study}" * linked,
     )
+
+
+def definition(member: Member) -> list[str]:
+    """How it differs from the first study, and the limits of its main outcome's estimate."""
+    figures = member.figures
+    return [*member.changes, *(limits(figures, figures.outcomes[0]) if figures and figures.outcomes else ())]
 
 
 def limits(figures: Figures, outcome: OutcomeFigures) -> list[str]:

@@ -17,8 +17,12 @@ def dotted(*keys: str) -> str:
     return ".".join(key if _BARE_KEY.fullmatch(key) else _written(key) for key in keys)
 
 
+def assignment(key: str, value: object) -> str:
+    return f"{key} = {_written(value)}"
+
+
 def line(column: str, key: str, value: object) -> str:
-    return f"{dotted('columns', column, key)} = {_written(value)}"
+    return assignment(dotted("columns", column, key), value)
 
 
 def site_line(column: str, site: str, note: str = "checked") -> str:
@@ -31,10 +35,6 @@ def site_key(site: str) -> str:
     return f"at.'{site}'" if is_literal else dotted("at", site)
 
 
-def top_line(key: str, value: str) -> str:
-    return f"{key} = {_written(value)}"
-
-
 def add(*declarations: str) -> str:
     """The end of a sentence that asks for these lines."""
     return f"add {' and '.join(f'`{each}`' for each in declarations)} to {FILE_NAME}"
@@ -44,7 +44,7 @@ def lines_of(dictionary: Dictionary) -> Iterator[str]:
     written = msgspec.to_builtins(dictionary)
     columns = written.pop("columns", {})
     for key, value in written.items():
-        yield top_line(key, value)
+        yield assignment(key, value)
     for column, entry in columns.items():
         notes = entry.pop("at", {})
         for key, value in entry.items():

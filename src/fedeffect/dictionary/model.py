@@ -14,9 +14,11 @@ System = Literal["ICD-9", "ICD-10", "other"]
 Row = Literal["patient", "episode", "interval"]
 """A row is a patient's only one; or one of a patient's visits or stays, each with its own treatment and
 outcome; or a piece of one follow-up, from a start to a stop."""
-SiteNote = Literal["checked", "never measured", "left out"]
-"""A site's values are right, though unlike the others'. Or it lacks the column: because nobody there knows
-it, so that it cannot guide their treatment, or only because the extract leaves it out."""
+Blank = Literal["unknown", "zero", "none"]
+"""`none` says that there was nothing to record, as with the date of death of the living."""
+SiteNote = Literal["checked", "other units", "never measured", "left out"]
+"""A site's values are right, though unlike the others', or they are in other units. Or it lacks the column:
+because nobody there knows it, so that it cannot guide their treatment, or as the extract leaves it out."""
 
 
 class DictionaryError(ValueError):
@@ -36,8 +38,9 @@ class Entry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknow
     """The systems that a column of codes draws on."""
     missing: tuple[float, ...] | None = None
     """The numbers that stand for a blank. An empty list says that every number is a true value."""
-    blank: Literal["unknown", "zero", "none"] | None = None
-    """`none` says that there was nothing to record, as with the date of death of the living."""
+    blank: Blank | None = None
+    blank_at: dict[str, Blank | None] = {}
+    """In a study's own entries: the sites at which, by the hospitals' declarations, `blank` does not hold."""
     recorded: Literal["before", "after"] | None = None
     """Whether its value is settled before treatment begins."""
     checked: bool = False
@@ -54,6 +57,9 @@ class Entry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknow
         """Whether its values are names, even where they are held as numbers."""
         return self.type in ("category", "code")
 
+    def blank_for(self, site: str) -> Blank | None:
+        return self.blank_at.get(site, self.blank)
+
     def is_lacking_at(self, site: str) -> bool:
         return self.at.get(site) in ("never measured", "left out")
 
@@ -62,7 +68,7 @@ class Entry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknow
 
     def changes_values_at(self, site: str, *, holds_numbers: bool) -> bool:
         """Whether a study reads other values there than the table holds."""
-        is_recoded = (holds_numbers and self.is_coded) or self.blank == "zero"
+        is_recoded = (holds_numbers and self.is_coded) or self.blank_for(site) == "zero"
         return is_recoded or bool(self.missing) or self.is_lacking_at(site)
 
 
@@ -73,7 +79,20 @@ class Dictionary(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_u
     identifier: str | None = None
     """The column that names the patient."""
     row: Row | None = None
+    row_at: dict[str, Row | None] = {}
+    """As `Entry.blank_at`."""
     columns: dict[str, Entry] = {}
+
+    def row_for(self, site: str) -> Row | None:
+        return self.row_at.get(site, self.row)
+
+    def at_site(self, site: str) -> "Dictionary":
+        """With the `row` and each `blank` that hold there."""
+        columns = {
+            name: replace(entry, blank=entry.blank_for(site), blank_at={}) if entry.blank_at else entry
+            for name, entry in self.columns.items()
+        }
+        return replace(self, row=self.row_for(site), row_at={}, columns=columns)
 
     def entry(self, column: str) -> Entry:
         return self.columns.get(column, UNDECLARED)

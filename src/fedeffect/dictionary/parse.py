@@ -37,6 +37,8 @@ def read_dictionary(path: Path) -> Dictionary:
 
 def parse_dictionary(document: object) -> Dictionary:
     written = convert(document, Dictionary, DictionaryError)
+    if written.row_at or any(entry.blank_at for entry in written.columns.values()):
+        raise DictionaryError("Remove `row_at` and `blank_at`. Each hospital declares those itself.")
     columns: dict[str, Entry] = {}
     for name, entry in written.columns.items():
         if fold(name) in columns:

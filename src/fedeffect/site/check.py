@@ -1,7 +1,7 @@
 """Tells a hospital what is wrong with its table and policy before it joins. Nothing here leaves the site."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -13,12 +13,15 @@ from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.data.omop.sources import is_omop
 from fedeffect.data.sources.source import TableError
 from fedeffect.dictionary.fillers import codes_among
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.identity.addresses import HomeError
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import check_folder
 from fedeffect.site.decisions.policies import NARROWED
 from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.declarations_file import FILE_NAME
+from fedeffect.site.declaring import column_guesses, loading_guesses, write_draft
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
 from fedeffect.site.loading.loader import Loader
@@ -50,12 +53,26 @@ def check_table(path: Path) -> list[Finding]:
 
                 return [*warnings, *check_omop(source, policy, scratch)]
             table = Snapshots(scratch, source, threads(policy.resources)).current()
+            guesses = [*loading_guesses(table, source), *column_guesses(table, source, policy)]
             notes = (Finding("note", None, note) for note in table.notes)
-            return [*warnings, *notes, *findings(table, policy)]
+            return [*warnings, *notes, *findings(table, policy), *_drafted(home, guesses)]
     except TableError as error:
         return [Finding("error", None, error.in_full)]
     except (HomeError, PolicyError) as error:
         return [Finding("error", None, str(error))]
+
+
+def _drafted(home: SiteHome, guesses: Sequence[Guess]) -> Iterator[Finding]:
+    try:
+        draft = write_draft(home.path, guesses)
+    except OSError as error:
+        yield Finding("warning", None, f"The draft of {FILE_NAME} cannot be written: {error.strerror}.")
+        return
+    if draft:
+        advice = f"Correct {draft}, and rename it to {FILE_NAME}. Until then, results list these as guesses."
+        yield Finding(
+            "note", None, f"Two readings fit the data in {len(guesses):,} of its settings. {advice}"
+        )
 
 
 def findings(table: Snapshot, policy: Policy) -> Iterator[Finding]:

@@ -14,6 +14,7 @@ from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import Home, write_file, write_toml
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, read_policy, write_policy
+from fedeffect.site.declarations_file import with_declarations
 from fedeffect.study.strict import read_settings
 from fedeffect.support.caching import cached_property
 from fedeffect.support.disk import sync_path
@@ -154,7 +155,7 @@ class SiteHome(Home):
 
     def source(self) -> Source:
         """A relative path starts from the home, wherever the node was started."""
-        source = self.settings().source
+        source = with_declarations(self.settings().source, self.path)
         return replace(source, path=source.path and str(self.path.absolute() / source.path))
 
     def granted_coordinators(self) -> set[str]:

@@ -189,14 +189,28 @@ def _check_test(test: Test, offers: Collection[Offer]) -> None:
         raise StudyError(
             f"No value of {test.column!r} matches its LIKE. It holds {some_of(sorted(levels), 12)}."
         )
-    if test.operator not in ("=", "in") or not levels or not test.is_of_text:
-        return
-    sought = zip(map(str, test.constants), test.sought(tuple(sorted(levels))), strict=True)
-    unknown_values = [written for written, value in sought if value not in levels]
-    if len(unknown_values) < len(test.constants):
+    unknown_values = _unregistered(test, levels)
+    if 0 < len(unknown_values) < len(test.constants):
         unlisted = levels.difference(test.sought(tuple(sorted(levels))))
         unknown_values = [each for each in unknown_values if each in _BLANKS or may_be_a_slip(each, unlisted)]
     if unknown_values:
         if unknown_values[0] in _BLANKS:
             raise StudyError(f"Column {test.column!r} never holds {unknown_values[0]!r}. {_READ_AS_BLANK}")
         raise UnknownValue(test.column, unknown_values, levels)
+
+
+def _unregistered(test: Test, levels: Collection[str]) -> list[str]:
+    if test.operator not in ("=", "in") or not levels or not test.is_of_text:
+        return []
+    sought = zip(map(str, test.constants), test.sought(tuple(sorted(levels))), strict=True)
+    return [written for written, value in sought if value not in levels]
+
+
+def unregistered_words(question: Question, catalog: Catalog) -> dict[str, list[str]]:
+    """By column, the members of lists that `check_columns` lets pass, since they may only be rare."""
+    found: dict[str, list[str]] = {}
+    for _, test in every_test(question):
+        levels = {level for offer in catalog.get(test.column, ()) for level in offer.levels}
+        for word in _unregistered(test, levels):
+            found.setdefault(test.column, []).append(word)
+    return found

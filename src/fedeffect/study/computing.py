@@ -212,15 +212,11 @@ def _operation(operation: Operation, operands: Sequence[Typed]) -> Typed:
     def values(*rows: Any) -> Floats:
         given = [each.values(*rows) for each in operands]
         if kinds == ("date", "date"):
-            # Beside a day, a timestamp counts as its own day. Else an event on it would come before it.
-            first, second = (
-                (its % 1 == 0) & each.has_days(rows[0]) for its, each in zip(given, operands, strict=True)
-            )
-            on_one_clock = given[0], _on_first_clock(*given, *(each.offsets(*rows) for each in operands))
-            given = [
-                np.where(first | second, np.floor(own), its)
-                for own, its in zip(given, on_one_clock, strict=True)
-            ]
+            first, second = given
+            given[1] = _on_first_clock(first, second, *(each.offsets(*rows) for each in operands))
+            if operator == "-" and operands[0].has_days(rows[0]):
+                # From its midnight, an event on the day of a timestamp would come before that.
+                given[1] = np.where((first % 1 == 0) & (second % 1 > 0), np.floor(second), given[1])
         return _finite(compute(*given))
 
     def offsets(*rows: Any) -> Any:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.study.model import Terms
 from fedeffect.support.caching import cached_property
 from fedeffect.wire.api import State, Wire
@@ -29,6 +30,7 @@ class Publication(Wire, frozen=True):
     replicas: int
     extract_dates: dict[str, str | None] = msgspec.field(default_factory=dict)
     terms: Terms = msgspec.field(default_factory=Terms)
+    guesses: tuple[ListedGuess, ...] = ()
 
 
 @dataclass(frozen=True)

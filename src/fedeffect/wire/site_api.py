@@ -6,6 +6,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from fedeffect.dictionary.declarations import Declarations
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.wire.api import (
     MAX_COLUMNS,
     MAX_HELD_TASKS,
@@ -45,6 +47,7 @@ class Registration(Wire, frozen=True):
     `table` stands for this version of the table, and comes again with each answer that is computed from it.
     A site that an operator removed is refused until its `protocol` is at least the coordinators'.
     Only a site that keeps no log of decisions sends its `policy`.
+    `declared` is what the hospital says that its columns mean, and `guesses` what it assumed to read them.
     """
 
     rows: Count
@@ -57,6 +60,8 @@ class Registration(Wire, frozen=True):
     table: Annotated[str, Meta(max_length=64)] | None = None
     protocol: Count = 1
     policy: SealedPolicy | msgspec.UnsetType | None = msgspec.UNSET
+    declared: Declarations | None = None
+    guesses: Annotated[tuple[Guess, ...], Meta(max_length=MAX_COLUMNS)] = ()
 
 
 class Entry(Wire, frozen=True):

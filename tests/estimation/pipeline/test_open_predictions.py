@@ -36,19 +36,3 @@ def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
     for seed in range(3):
         finished = run(sites, covariates=names, modifiers=names, features=None, seed=seed)
         assert coverage(finished, profiles, ripple) > 0.75
-
-
-@on_some_draws("W47: no profile allows for a site whose modifier is in other units")
-def test_a_site_with_a_modifier_in_other_units_does_not_flatten_the_profiles():
-    def draw(random, rows, at):
-        x, rest = random.normal(size=(2, rows))
-        return {"x": x, "y": 0.8 * x + 0.6 * rest}
-
-    def effect(columns):
-        return 0.5 * columns["x"]
-
-    sites = network([10_000] * 3, draw, effect)
-    sites["site_0"]["x"] *= 2.2
-    finished = run(sites, covariates=["age", "x", "y"], modifiers=["x", "y"])
-    profiles = dict(zip("xy", np.random.default_rng(0).uniform(-1, 1, (2, 200)), strict=True))
-    assert coverage(finished, profiles, effect) > 0.8

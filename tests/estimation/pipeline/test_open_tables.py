@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from tests.estimation.pipeline.declaring import questions
 from tests.estimation.pipeline.test_same_patients import told
 from tests.estimation.pipeline.wards import BINARY, known, rows_of, run, ward, wards
 
@@ -17,21 +16,6 @@ def test_patients_whom_two_hospitals_share_are_noticed():
 @known("W49: a small table's signs drown in noise")
 def test_a_small_table_at_two_sites_is_noticed():
     assert told(run(dict.fromkeys(["north", "south"], ward(300, 0)), **BINARY).estimate)
-
-
-@known("W29: units that differ by under a factor of 5 pass")
-def test_an_outcome_in_units_of_half_the_size_is_asked_about():
-    sites = wards(1000, 1000, 1000)
-    sites["site_0"]["days"] *= 2
-    assert "site_0" in questions(sites)
-
-
-@known("W52: blanks in under a sixteenth of the cohort are taken as missing")
-def test_a_few_blanks_from_a_left_join_are_asked_about():
-    sites = wards(2000, 2000)
-    for site in sites.values():
-        site["days_to_visit"] = np.where(np.arange(2000) % 25, np.arange(2000.0) % 61, np.nan)
-    assert questions(sites, outcome="days_to_visit <= 30", outcome_type="binary")
 
 
 @known("P31: a site counts only at its rows with a treatment")

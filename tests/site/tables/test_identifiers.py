@@ -194,15 +194,16 @@ def test_an_identifier_is_found_though_most_columns_change_between_visits(tmp_pa
     assert suspects(table, [*labs, "age"], ["who"], Limits()) == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="W51: sex and age are known only by their names"
-)
-def test_an_identifier_is_found_though_sex_and_age_have_other_names(tmp_path):
+def test_rows_that_are_taken_for_patients_are_a_guess_until_the_identifier_is_declared(tmp_path):
+    """W51. Nothing shows this identifier, since sex and age are known only by their names."""
     random, columns = np.random.default_rng(1), visits(1500, 4)
     columns["geschlecht"], columns["alter"] = columns.pop("male"), columns.pop("age") + np.arange(6000) % 4
     labs = {f"lab_{letter}": random.normal(size=6000) for letter in "abcdefgh"}
-    table = snapshot_of(write_parquet(tmp_path / "t.parquet", columns | labs))
-    assert suspects(table, [*labs, "alter"], ["who"], Limits()) == ["who"]
+    path = write_parquet(tmp_path / "t.parquet", columns | labs)
+    assert [each.line for each in snapshot_of(path).manifest.guesses] == ['row = "patient"']
+    (tmp_path / "declared").mkdir()
+    table = snapshot_of(write_parquet(tmp_path / "declared" / "t.parquet", columns | labs), identifier="who")
+    assert patients(table) == 1500 and not table.manifest.guesses
 
 
 def test_a_long_identifier_s_hashes_are_the_same_from_any_format_and_are_no_column(tmp_path):

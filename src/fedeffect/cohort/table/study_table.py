@@ -21,7 +21,8 @@ class StudyTable(WithBlanks):
         miscoded: frozenset[str] = frozenset(),
     ) -> None:
         cache = TableCache.of(stored, workspace)
-        declared = AsDeclared(stored, header.dictionary.columns, site_mark(site), cache)
+        mark = site_mark(site)
+        declared = AsDeclared(stored, header.dictionary.at_site(mark).columns, mark, cache)
         super().__init__(declared, header.question, declared.table_cache, miscoded)
         self.stored = stored
         self.site = site

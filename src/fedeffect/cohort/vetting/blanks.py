@@ -76,7 +76,11 @@ def _allowed_share(inquiry: Inquiry, column: str) -> float:
     meaning = inquiry.entry(column).blank
     if meaning:  # where blanks are read as zero, those that remain were codes for unknown
         return float(meaning == "unknown" or (meaning == "zero" and inquiry.has_a_zero(column)))
-    values = inquiry.leading(column)
+    return tolerated_blanks(inquiry.leading(column))
+
+
+def tolerated_blanks(values: Values) -> float:
+    """The share of blanks that are taken as unknown unasked, in a column with these values."""
     if isinstance(values, Labels):
         if NOTHING.intersection(values.levels):  # it has a word of its own for no
             return 1.0

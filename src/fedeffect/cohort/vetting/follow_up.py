@@ -11,7 +11,7 @@ from fedeffect.cohort.flat.selection import numbers, rounding_between, truth
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
 from fedeffect.cohort.vetting import blanks
 from fedeffect.cohort.vetting.inquiry import Batch, Inquiry, UnlikeOthers, asking
-from fedeffect.dictionary.lines import add, top_line
+from fedeffect.dictionary.lines import add, assignment
 from fedeffect.disclosure.decisions import lowered, margins
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.protocol import NotEstimable
@@ -223,7 +223,7 @@ def _check_intervals(inquiry: Inquiry, plan: FollowUp, found: list[_Endings]) ->
         raise NotEstimable(
             f"Patients have several rows of {plan.time!r} here, but hardly ever two events, as if each row "
             "were an interval of one follow-up. A study needs a row for each whole follow-up. If each row is "
-            f"an episode with a follow-up of its own, {add(top_line('row', 'episode'))}."
+            f"an episode with a follow-up of its own, {add(assignment('row', 'episode'))}."
         )
 
 

@@ -1,6 +1,7 @@
 """Asks about a column that is unlike the other sites', as the request's conventions describe them."""
 
 from collections.abc import Sequence
+from itertools import chain
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from fedeffect.messages.cohort.conventions import (
     Majority,
     Recorded,
     Units,
+    site_mark,
 )
 from fedeffect.messages.cohort.description import Description
 from fedeffect.study.derived import sources
@@ -42,10 +44,13 @@ class _NumeralsAsNumbers(CachedTable):
 
 def miscoded(inquiry: Inquiry, conventions: Sequence[Convention]) -> frozenset[str]:
     """Raises NotEstimable, or returns the doubted covariates with which the site can stay in the study."""
-    found = set()
-    for convention in conventions:
-        column = convention.column
-        doubt = _doubt(inquiry, convention)
+    found, mark = set(), site_mark(inquiry.site)
+    declared = [
+        (column, "is declared to be in other units here than the network's")
+        for _, column in uses(inquiry.question)
+        if inquiry.entry(column).at.get(mark) == "other units"
+    ]
+    for column, doubt in chain(declared, ((each.column, _doubt(inquiry, each)) for each in conventions)):
         if doubt is None:
             continue
         roles = {role for role, name in uses(inquiry.question) if name == column}

@@ -48,6 +48,8 @@ class Gaps:
     rows: Mapping[str, int]
     off_scale: dict[str, float] = field(default_factory=dict)
     """For each site with modifiers on a scale of its own, how much those modify the effect elsewhere."""
+    left_out: frozenset[str] = frozenset()
+    """The sites whose doctors are declared to know all the covariates that their extract lacks."""
     shapeless: frozenset[str] = frozenset()
     """The sites that cannot place their patients in every modifier and subgroup as the others do."""
 
@@ -91,7 +93,12 @@ class Gaps:
         for (site, summary), gap in zip(summaries.items(), gaps_of(filled), strict=True):
             if {*gap} & {*modifiers} or summary.arrays["lacks"][: len(question.subgroups)].any():
                 shapeless.add(site)
-        return cls(covariates, unmeasured, {}, foreseen, rows, off_scale, frozenset(shapeless))
+        left_out = frozenset(
+            site
+            for site, gap in covariates.items()
+            if all("left out" in _notes(request, site, at) for at in gap)
+        )
+        return cls(covariates, unmeasured, {}, foreseen, rows, off_scale, left_out, frozenset(shapeless))
 
     def over(self, sites: Collection[str]) -> Foreseen:
         """The mean over these sites' rows."""
@@ -173,7 +180,11 @@ def _off_scale(
 
 def _is_never_measured(request: PooledScore, site: str, covariate: int) -> bool:
     """A derived covariate is so if one of its columns is, and none was merely left out."""
+    notes = _notes(request, site, covariate)
+    return "never measured" in notes and "left out" not in notes
+
+
+def _notes(request: PooledScore, site: str, covariate: int) -> set[str | None]:
     question = request.question
     columns = sources([question.covariates[covariate]], formulas(question))
-    notes = {request.header.dictionary.entry(column).at.get(site_mark(site)) for column in columns}
-    return "never measured" in notes and "left out" not in notes
+    return {request.header.dictionary.entry(column).at.get(site_mark(site)) for column in columns}

@@ -29,6 +29,8 @@ from fedeffect.messages.score.plan import Measure
 from fedeffect.support.caching import cached_property
 
 _PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and of any
+_IF_LEFT_OUT = floats([0.02, 0.95, 0.03])
+"""The same, where the hospitals declare that their doctors know what the extract lacks."""
 _UNSHARED = 0.7
 """Of the foreseen bias. It takes covariates to be independent, but the others usually stand in for a part."""
 _IN_FULL = 0.35
@@ -52,7 +54,9 @@ class Weighed:
     """The opposite of the bias, as far as the gap shows one and what is lacked could cause it."""
 
 
-def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float, most: float) -> Weighed:
+def weighed(
+    gap: float, by_mix: float, chance: float, error: float, bias: float, most: float, prior: Floats
+) -> Weighed:
     """For an estimate with this standard `error`, whose bias `gap` measures with the variance `chance`.
 
     The shared models have taken `by_mix` out of the gap. If there is a bias, they may have learned it as
@@ -63,21 +67,21 @@ def weighed(gap: float, by_mix: float, chance: float, error: float, bias: float,
     limit = MOST_TIMES * most
     doubts = floats([0.0, bias * bias + most * most / 4, limit * limit + np.square(MOST_TIMES * error)])
     if math.isinf(chance):
-        probabilities = _PRIOR * [1, 1, 0]
+        probabilities = prior * [1, 1, 0]
         heed = np.zeros(3)
     else:
         probabilities = shares(
-            log(_PRIOR) - (np.square(gap - centres) / (doubts + chance) + log(doubts + chance)) / 2
+            log(prior) - (np.square(gap - centres) / (doubts + chance) + log(doubts + chance)) / 2
         )
         heed = doubts / (doubts + chance)
     learned = np.median([0.0, by_mix, _MOST_LEARNED * gap])
     means = centres + heed * (floats([[gap], [gap + learned]]) - centres)
     further = Z_95 * (np.sqrt(error * error + (1 - heed) * doubts) - error)
-    counted = np.clip((probabilities - _PRIOR[-1]) / (_IN_FULL - _PRIOR[-1]), 0.0, 1.0)
+    counted = np.clip((probabilities - prior[-1]) / (_IN_FULL - prior[-1]), 0.0, 1.0)
     sides = counted * floats([further + means, further - means])
     probability = 1 - float(probabilities[0])
     if_biased = dot(probabilities, means[0].clip(-limit, limit)) / max(probability, 1e-100)
-    shown = max(1 - probabilities[0] / _PRIOR[0], 0.0)
+    shown = max(1 - probabilities[0] / prior[0], 0.0)
     return Weighed(sides.max(axis=(1, 2)), probability, -float(shown * if_biased))
 
 
@@ -114,11 +118,17 @@ class Lacking:
         both, exposed, measuring = map(figure, (self.both, self.exposed, self.measuring))
         most = self._foreseen.sway * USUAL_SHARE * spread
         if exposed is None or measuring is None:
-            return _for(both, _Gap(), 0.0, most)
+            return _for(both, _Gap(), 0.0, most, self._prior)
         variance = float(total(np.square([exposed.standard_error, measuring.standard_error])))
         gaps = exposed.estimate - factors_between(exposed, measuring) * measuring.estimate
         whole, unexplained = (
-            _for(both, _Gap(float(gap), 0.0, variance).times(self._in_network(exposed, measuring)), 0.0, most)
+            _for(
+                both,
+                _Gap(float(gap), 0.0, variance).times(self._in_network(exposed, measuring)),
+                0.0,
+                most,
+                self._prior,
+            )
             for gap in (gaps[Scale.DIFFERENCE], np.clip(0.0, gaps.min(), gaps.max()))
         )
         return replace(whole, correction=unexplained.correction)
@@ -145,6 +155,16 @@ class Lacking:
         probability = self.of_measure(main).probability
         return probability > _LIKELY and probability * errors * errors > _WORTH_LEAVING * (1 - probability)
 
+    @cached_property
+    def _prior(self) -> Floats:
+        return self._prior_at([site for site in _sites(self.both) if site in self.agreement.gaps.foreseen])
+
+    def _prior_at(self, sites: Sequence[str]) -> Floats:
+        """By the share of these sites' rows for which the columns are declared to be left out."""
+        gaps = self.agreement.gaps
+        declared = sum(gaps.rows[site] for site in sites if site in gaps.left_out)
+        return _PRIOR + (_IF_LEFT_OUT - _PRIOR) * declared / max(sum(gaps.rows[site] for site in sites), 1)
+
     def at_site(self, site: str) -> Weighed:
         """For a site's own effect. Its doctors may have known what those at other sites did not."""
         agreement = self.agreement
@@ -156,7 +176,7 @@ class Lacking:
         gap = _Gap()
         if (measuring := self._headlines[1]) and self._shared <= foreseen.most / 2:
             gap = self._gap([site], own, measuring)
-        found = _for(own, gap, foreseen.bias, foreseen.most)
+        found = _for(own, gap, foreseen.bias, foreseen.most, self._prior_at([site]))
         return replace(found, correction=float(self.corrections[agreement.places[site]]))
 
     @cached_property
@@ -191,7 +211,7 @@ class Lacking:
             gap = self._gap(_sites(self.exposed), exposed, measuring).times(
                 self._in_network(exposed, measuring)
             )
-        return _for(figure(self.both), gap, foreseen.bias, most)
+        return _for(figure(self.both), gap, foreseen.bias, most, self._prior)
 
     def _in_network(self, exposed: Contrast, measuring: Contrast) -> float:
         """The network's bias for each unit of the gap, which misses what the measuring sites share."""
@@ -256,8 +276,8 @@ class Lacking:
         return within_groups(sides)
 
 
-def _for(effect: Contrast | None, gap: _Gap, bias: float, most: float) -> Weighed:
-    return weighed(*gap, effect.standard_error, bias, most) if effect else Weighed(np.zeros(2))
+def _for(effect: Contrast | None, gap: _Gap, bias: float, most: float, prior: Floats) -> Weighed:
+    return weighed(*gap, effect.standard_error, bias, most, prior) if effect else Weighed(np.zeros(2))
 
 
 def _share(exposed: Contrast, measuring: Contrast) -> float:

@@ -77,6 +77,8 @@ class SiteService:
             },
             most_rows=registration.most_rows,
             table=registration.table,
+            declared=registration.declared,
+            guesses=registration.guesses,
             concepts=msgspec.Raw(msgspec.json.encode(concepts)),
         )
         if len(records.encode(member)) > MAX_VALUE_BYTES:

@@ -1,6 +1,7 @@
 """What analysts can ask of a coordinator. Every answer comes from a view that a majority vouches for."""
 
 import logging
+from collections.abc import Callable
 from contextlib import aclosing
 from dataclasses import dataclass
 from functools import partial
@@ -20,14 +21,18 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
 from fedeffect.coordinator.state.records import ParticipantList, Stage, Submitted
 from fedeffect.coordinator.waiting import now
+from fedeffect.dictionary.declarations import Declarations
+from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.dictionary.model import Dictionary
 from fedeffect.dictionary.studies import check_study, entries_for
 from fedeffect.exact.message import canonical_json
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import View
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
+from fedeffect.planning.cohort.declarations import listed_guesses, with_declarations
+from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.check import check_sites
-from fedeffect.study.model import Study, StudyError
+from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.parse import folded, parse_study
 from fedeffect.wire import api, network_api, study_api
 
@@ -230,18 +235,36 @@ class StudyService:
             raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
         columns, question = roster.columns, study.question()
         published = latest_edition(self._ledger_cache.view).dictionary
-        entries = await self._compute.aside(owner, partial(entries_for, question, published))
+        shared = await self._compute.aside(owner, partial(entries_for, question, published))
+        entries = await self._compute.aside(
+            owner, partial(with_declarations, question, shared, *self._declared(question))
+        )
         if len(canonical_json(entries)) > MAX_VALUE_BYTES // 4:
             limit = f"the limit of {MAX_VALUE_BYTES >> 12} KiB"
             raise Denied(413, f"The dictionary's entries for the study's columns are larger than {limit}.")
-        await self._compute.aside(owner, lambda: check_study(question, columns.offered_to(study), entries))
+        await self._compute.aside(owner, lambda: check_study(question, columns.offered_to(study), shared))
         await self._compute.first(question, analyst=owner)
         return entries
+
+    def _declared(self, question: Question) -> tuple[RegisteredSites, dict[str, Declarations]]:
+        roster = self._ledger_cache.roster
+        members = {site: each for site, each in roster.members().items() if question.includes(site)}
+        members = {site: each for site, each in members.items() if each.is_omop == question.is_omop}
+        return roster.among(members), {site: each.declared for site, each in members.items() if each.declared}
+
+    def _guessing(self, question: Question, entries: Dictionary) -> Callable[[], tuple[ListedGuess, ...]]:
+        """The roster is read now, and the work can go to a thread."""
+        roster, (sites, declared) = self._ledger_cache.roster, self._declared(question)
+        columns, of_loading = roster.columns, {site: roster.sites[site].guesses for site in sites.sites}
+        return lambda: listed_guesses(
+            question, entries, sites, declared, of_loading, columns.offered_to(question)
+        )
 
     async def queue(self, id: str, owner: str, study: Study, dry_run: bool, series: str | None) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
         participants = self._ledger_cache.roster.participants(study.question())
         entries = await self.check(owner, study)
+        guesses = await self._compute.aside(owner, self._guessing(study.question(), entries))
         owners = {other: line.owner for other, line in self._ledger_cache.pending.items()} | self._submitting
         owners.pop(id, None)
         rule = ANY_SITE if dry_run else study.coverage or EVERY_SITE
@@ -263,6 +286,7 @@ class StudyService:
                 time=self._components.calendar(),
                 series=series,
                 dictionary=entries,
+                guesses=guesses,
             )
             await self._components.ledger.create(
                 records.STUDIES + id, records.encode(submitted), [participant_list]

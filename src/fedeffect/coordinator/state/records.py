@@ -30,6 +30,8 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import msgspec
 
+from fedeffect.dictionary.declarations import Declarations
+from fedeffect.dictionary.guesses import Guess, ListedGuess
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
@@ -81,6 +83,8 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     most_rows: int | None = None
     table: str | None = None
     concepts: msgspec.Raw = msgspec.Raw(b"null")
+    declared: Declarations | None = None
+    guesses: tuple[Guess, ...] = ()
 
     @property
     def is_omop(self) -> bool:
@@ -111,7 +115,8 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     time: float
     series: str | None = None
     dictionary: Dictionary = NOTHING_DECLARED
-    """The entries of its columns when it was submitted."""
+    """The entries of its columns when it was submitted, with what the hospitals had declared."""
+    guesses: tuple[ListedGuess, ...] = ()
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):

@@ -9,9 +9,10 @@ from zoneinfo import ZoneInfo
 
 from msgspec import Struct, field
 
+from fedeffect.dictionary.declarations import Declaration, OwnRow
 from fedeffect.study.omop.reasons import ACCEPTABLE
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import USUAL_BLANKS
+from fedeffect.study.table import USUAL_BLANKS, fold
 
 TEXT_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
 MAYBE_TEXT_SUFFIXES = (".txt", ".txt.gz")
@@ -95,6 +96,9 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
     text: tuple[str, ...] = ()
     identifier: str | None = None
     """The column that names the patient, where the table has it."""
+    row: OwnRow | None = None
+    declared: dict[str, Declaration] = field(default_factory=dict)
+    """What each column means, where its values cannot tell. Neither this nor `row` changes the rows."""
     header: tuple[str, ...] = ()
     """A first row with any of these names is the header, whatever lies below."""
     rows: int | None = None
@@ -113,6 +117,9 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
             raise ValueError(
                 "Give either `path`, or both `postgres` and `query` (or `schema`, for OMOP tables)"
             )
+        for name in self.declared:
+            if name != fold(name) and fold(name) in map(fold, self.declared.keys() - {name}):
+                raise ValueError(f"Column {name!r} is declared twice. Letter case does not count")
         if self.vocabulary_schema and not self.schema:
             raise ValueError("`vocabulary_schema` needs `schema`")
         if self.time_zone is not None:

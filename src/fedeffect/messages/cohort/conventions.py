@@ -32,6 +32,7 @@ REVERSED = "seems to be the other way round here than at other sites, as when 0 
 _LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
 _MANY_PATIENTS = 220  # among whom the few that a description hides are a small share
 _MOST_MOVED = 0.03  # of the patients whom a threshold selects, who may depend on the units
+_NEAREST_TIME_UNITS = 4.0  # times. No two are nearer than a week and a month
 _OTHER_RISK = 0.25  # a gap between two sites' shares of events, which no rounding or noise makes
 _HELD = {"date": "dates", "time": "times of day", "number": "numbers"}
 
@@ -86,9 +87,13 @@ class Units(Struct, frozen=True, tag=True, omit_defaults=True):
     def _is_other_follow_up(self, own: Description, events: float) -> bool:
         """Times are short where follow-up stops early, so that few have the event, or where the event comes
         early, so that few are censored. Other units change neither share."""
-        if not (events and self.events and own.centre * self.typical.centre > 0):
+        if not (self.events and own.centre * self.typical.centre > 0):
             return False
         longer = own.centre / self.typical.centre
+        if 1 / _NEAREST_TIME_UNITS < longer < _NEAREST_TIME_UNITS:
+            return True
+        if not events:
+            return False
         more = [events / self.events]
         if abs(events - self.events) > _OTHER_RISK and self.events < 1:
             more.append((1 - events) / (1 - self.events))

@@ -1,6 +1,7 @@
 """What the dictionary changes in a study's plan."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,15 +15,20 @@ from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
 
+T = TypeVar("T")
+
 
 def for_requests(dictionary: Dictionary, question: Question, sites: Collection[str]) -> Dictionary:
     """The entries that travel. A note on a site that is not in the study would only change its digest."""
-    entries = entries_for(question, dictionary).columns
-    marked = {
-        column: replace(entry, at={site_mark(site): entry.at[site] for site in entry.at if site in sites})
-        for column, entry in entries.items()
+
+    def marked(by_site: Mapping[str, T]) -> dict[str, T]:
+        return {site_mark(site): each for site, each in by_site.items() if site in sites}
+
+    columns = {
+        column: replace(entry, at=marked(entry.at), blank_at=marked(entry.blank_at))
+        for column, entry in entries_for(question, dictionary).columns.items()
     }
-    return replace(dictionary, columns=marked).about(marked)
+    return replace(dictionary, row_at=marked(dictionary.row_at), columns=columns).about(columns)
 
 
 def as_read(registered: RegisteredSites, dictionary: Dictionary) -> RegisteredSites:
@@ -58,7 +64,7 @@ def _without(
         return None if column in columns else site.profile(column)
 
     declared = {
-        column: _as_names(stored, entry)
+        column: _as_names(stored, replace(entry, blank=entry.blank_for(name)))
         for column in columns
         if (entry := dictionary.entry(column)).is_coded
         and not entry.is_lacking_at(name)

@@ -6,7 +6,7 @@ the draft unedited hides no fault.
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 
-from fedeffect.dictionary.lines import line, lines_of, site_line, top_line
+from fedeffect.dictionary.lines import assignment, line, lines_of, site_line
 from fedeffect.dictionary.model import Dictionary
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.planning.cohort.registered import RegisteredSites
@@ -26,7 +26,7 @@ def draft(
     registered: RegisteredSites,
 ) -> str:
     """What is published already, and suggestions for the keys that it leaves out."""
-    suggested = ["# " + top_line("identifier", IDENTIFIER), "# " + top_line("row", "patient")]
+    suggested = ["# " + assignment("identifier", IDENTIFIER), "# " + assignment("row", "patient")]
     parts = [_merged([*lines_of(published.about(()))], suggested)]
     for column in sorted({*catalog, *published.columns}):
         described = [*registered.descriptions(column).values()]

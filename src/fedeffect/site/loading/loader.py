@@ -279,7 +279,7 @@ def _is_young(source: Source, manifest: Manifest) -> bool:
 
 def _settings(source: Source, is_omop: bool) -> str:
     """A store does not depend on what is applied to each cohort."""
-    source = replace(source, max_age_hours=None)
+    source = replace(source, max_age_hours=None, row=None, declared={})
     if not is_omop:
         return omop.key_of(LAYOUT, source)
     accept = tuple(each for each in source.accept if each == "repeated parts")

@@ -300,9 +300,24 @@ def _offer(registration: site_api.Registration, policy: Policy) -> site_api.Regi
         registration.pairs if all("cohort" in policy.columns.roles(each.column) for each in paired) else None
     )
     most_rows = _coarse(registration.rows, policy.release) + policy.release.min_cell - 1
-    return replace(
+    offer = replace(
         registration, rows=rows, most_rows=most_rows, columns=columns, profile=profile, pairs=pairs
     )
+    return _with_allowed_readings(offer, policy)
+
+
+def _with_allowed_readings(offer: site_api.Registration, policy: Policy) -> site_api.Registration:
+    """A hospital may say why it lacks any column. The identifier's name stays at the site."""
+    guesses = tuple(
+        replace(each, value=None) if each.setting == "identifier" else each
+        for each in offer.guesses
+        if each.column is None or offer.concepts is not None or policy.columns.roles(each.column)
+    )
+    if not offer.declared:
+        return replace(offer, guesses=guesses)
+    columns = offer.declared.columns.items()
+    allowed = {name: each for name, each in columns if each.is_lacking or policy.columns.roles(name)}
+    return replace(offer, guesses=guesses, declared=replace(offer.declared, columns=allowed))
 
 
 def _coarse(count: int, release: Release) -> int:

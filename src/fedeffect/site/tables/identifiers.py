@@ -1,6 +1,6 @@
 """Finds the column that says which rows are one patient's."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,12 +8,14 @@ import numpy as np
 
 from fedeffect.data.sources.cells import MOST_ROUND
 from fedeffect.data.sources.identifier_names import is_personal, is_sure, rank
-from fedeffect.data.sources.source import Unreadable
+from fedeffect.data.sources.source import Source, Unreadable
 from fedeffect.data.sources.texts import count_rounded
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.site.tables.columns import StoredColumn
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import IDENTIFIER
+from fedeffect.study.table import fold
 
 _FEWEST_PATIENTS = 50
 """By judgement, a column with fewer values is more likely a flag, a ward or a trial's name than a list of
@@ -84,6 +86,15 @@ def choose(candidates: Iterable[Candidate]) -> Candidate | None:
             "stand for unknown patients. Give each of those rows its own value, or remove them."
         )
     return chosen
+
+
+def guesses(chosen: Candidate | None, source: Source) -> Iterator[Guess]:
+    if chosen is None:
+        sentence = "The table has no identifier, so each row is taken for another patient."
+        yield Guess(setting="row", value="patient", sentence=sentence)
+    elif not is_sure(chosen.name) and chosen.name not in (IDENTIFIER, fold(source.identifier or "")):
+        sentence = "A column is taken to identify patients, by its name and its repeats."
+        yield Guess(setting="identifier", value=chosen.name, sentence=sentence)
 
 
 def _surest(candidates: Iterable[Candidate]) -> Candidate | None:

@@ -11,6 +11,7 @@ from msgspec import UNSET, Struct, UnsetType, structs
 
 from fedeffect.data.sources.files import last_change
 from fedeffect.data.sources.source import Source
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.dictionary.origins import Origin
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.identity.home import write_file
@@ -49,6 +50,8 @@ class SnapshotManifest(Struct, frozen=True, kw_only=True):
     """The text that was read as a blank."""
     origins: dict[str, Origin] | UnsetType = UNSET
     beginnings: Beginnings | UnsetType = UNSET
+    guesses: tuple[Guess, ...] | UnsetType = UNSET
+    """What was assumed in order to read the source."""
     seal: str = ""
     """From layout 3, a hash of all the rest. The snapshot's version covers only what describes its rows."""
 

@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.cohort.memo import Memo
-from fedeffect.dictionary.lines import add, top_line
+from fedeffect.dictionary.lines import add, assignment
 from fedeffect.dictionary.usual_names import AGE, SEX, is_named_for
 from fedeffect.disclosure.decisions import is_enough
+from fedeffect.messages.cohort.conventions import site_mark
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.site.access.policy import Policy
@@ -30,13 +31,13 @@ _LEAST_REPEATED = 0.05  # of the whole table's rows; fewer would not change an i
 _LEAST_ALIKE = 0.9  # of the way from chance agreement to full agreement
 _LEAST_CLOSER = 0.75  # of the pairs; by chance it is half
 _MOST_STRATA = 250  # of sex and year of age
-_NO_REPEATS = top_line("row", "patient")
+_NO_REPEATS = assignment("row", "patient")
 
 _Pairs = NDArray[np.intp]
 """Two rows of places."""
 
 
-def check(header: Header, table: Snapshot, policy: Policy, limits: Limits, memo: Memo) -> None:
+def check(header: Header, site: str, table: Snapshot, policy: Policy, limits: Limits, memo: Memo) -> None:
     """`table` has all the site's columns, and not only the study's."""
     dictionary = header.dictionary
     if dictionary.identifier in table.kinds:
@@ -44,7 +45,7 @@ def check(header: Header, table: Snapshot, policy: Policy, limits: Limits, memo:
             "The dictionary's identifier is an ordinary column here. The hospital must copy its line "
             "`identifier` to [source] in site.toml."
         )
-    if dictionary.row == "patient":
+    if dictionary.row_for(site_mark(site)) == "patient":
         return
     used = frozenset(column for _, column in uses(header.question))
     others = table.kinds.keys() - used
@@ -60,7 +61,7 @@ def check(header: Header, table: Snapshot, policy: Policy, limits: Limits, memo:
 def doubt(column: str) -> str:
     return (
         f"Rows that share a value of {column!r} are alike in other columns, as one patient's are. If it "
-        f"identifies patients, {add(top_line('identifier', column))}. If no patient has two rows, "
+        f"identifies patients, {add(assignment('identifier', column))}. If no patient has two rows, "
         f"{add(_NO_REPEATS)}."
     )
 

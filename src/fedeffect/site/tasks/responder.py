@@ -35,6 +35,7 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.copies import cohorts_folder, drop_copies
 from fedeffect.site.database import Database
 from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.declaring import declarations_of, loading_guesses
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.loading.loader import Loader
@@ -159,7 +160,11 @@ class Responder:
                 self._offers = {key: profiled(Workspace(lent.folder))}
             give_back()  # a new table has been read
         extract = extract_of(table, self._home.pin_secret())
-        return replace(self._offers[key], table=extract.table, extract_date=extract.date)
+        source = self.loader.source()
+        offer = replace(
+            self._offers[key], declared=declarations_of(source), guesses=loading_guesses(table, source)
+        )
+        return replace(offer, table=extract.table, extract_date=extract.date)
 
     @property
     def table_is_new(self) -> bool:
@@ -387,7 +392,7 @@ class Responder:
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         question = question_of(request)
         if isinstance(snapshot, Snapshot):
-            repeats.check(header_of(request), snapshot, policy, limits, workspace.memo)
+            repeats.check(header_of(request), self._site, snapshot, policy, limits, workspace.memo)
         is_kept = self._outbox.answer(key) is not None
         occasion = occasion_of(task, request, limits)
         is_new_draw = occasion is not None and not self._budget.has_seen(occasion)

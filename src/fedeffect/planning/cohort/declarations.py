@@ -1,0 +1,167 @@
+"""Adds what the hospitals have declared to a study's dictionary, and lists what is still a guess."""
+
+import unicodedata
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import TypeVar
+
+from msgspec import structs
+
+from fedeffect.dictionary.declarations import Declarations
+from fedeffect.dictionary.guesses import Guess, ListedGuess
+from fedeffect.dictionary.lines import add, dotted, line
+from fedeffect.dictionary.model import Dictionary, Entry, SiteNote
+from fedeffect.messages.cohort.guesses import Doubt, doubts, guess
+from fedeffect.planning.cohort.registered import RegisteredSites
+from fedeffect.study.check import Catalog, unregistered_words
+from fedeffect.study.dates import TEMPORAL
+from fedeffect.study.model import Question, StudyError
+from fedeffect.study.roles import every_test, measures, operands, uses
+from fedeffect.study.spelling import some_of
+
+T = TypeVar("T")
+
+MOST_LISTED, MOST_NAMED = 100, 12  # guesses, and sites for each, which bound a study's record
+_ADJUSTED = {"covariate", "modifier", "proxy", "cluster"}  # in these a blank is one more value
+
+
+def with_declarations(
+    question: Question, entries: Dictionary, sites: RegisteredSites, declared: Mapping[str, Declarations]
+) -> Dictionary:
+    """A hospital's word on its own table comes before the network's, but for the dictionary's `at`."""
+    if question.is_omop or not declared:
+        return entries
+    study, columns = _Uses(question), {}
+    for column in study.roles:
+        entry = _with_notes(column, entries.entry(column), declared, is_needed=column in study.scaled)
+        # A study that tests for a blank says itself what one means, so none may become zero.
+        wanted = ("zero",) * (column not in study.tested_for_blanks)
+        wanted += ("unknown", "none") * study.reads_blanks(column)
+        own = {site: each.of(column).blank for site, each in declared.items()}
+        if meanings := {site: blank for site, blank in own.items() if blank in wanted}:
+            described = sites.descriptions(column)
+            with_blanks = (site for site in sites.sites if site not in described or described[site].blanks)
+            blank, exceptions = _usual({site: meanings.get(site, entry.blank) for site in with_blanks})
+            entry = structs.replace(entry, blank=blank, blank_at=exceptions)
+        columns[column] = entry
+    rows = {site: (declared[site].row if site in declared else None) or entries.row for site in sites.sites}
+    row, row_at = _usual(rows)
+    return structs.replace(entries, columns=columns, row=row, row_at=row_at).about(columns)
+
+
+def _usual(values: Mapping[str, T | None]) -> tuple[T | None, dict[str, T | None]]:
+    """The commonest value and the exceptions, so that a request does not grow with the sites that agree."""
+    counts = Counter(values.values())
+    usual = max(sorted(counts, key=str), key=counts.__getitem__, default=None)
+    return usual, {site: values[site] for site in sorted(values) if values[site] != usual}
+
+
+def _with_notes(column: str, entry: Entry, declared: Mapping[str, Declarations], *, is_needed: bool) -> Entry:
+    own = {site: each.columns[column] for site, each in declared.items() if column in each.columns}
+    notes: dict[str, SiteNote] = {site: each.values for site, each in own.items() if each.values}
+    units = {site: _plain(each.unit) for site, each in own.items() if each.unit and not each.is_lacking}
+    ranked = Counter(sorted(units.values())).most_common(2)
+    if is_needed and not entry.unit and len(ranked) == 2 and ranked[0][1] == ranked[1][1]:
+        spelt = sorted({each.unit for each in own.values() if each.unit})
+        raise StudyError(
+            f"Hospitals declare {column!r} in {some_of(map(repr, spelt), 4)}. To say which the study means, "
+            f"{add(line(column, 'unit', spelt[0]))}, or the like."
+        )
+    usual = _plain(entry.unit) if entry.unit else ranked and ranked[0][0]
+    notes |= {site: "other units" for site in units if units[site] != usual}
+    return structs.replace(entry, at=dict(sorted((notes | entry.at).items())))
+
+
+def _plain(unit: str) -> str:
+    """Letter case, spaces and the sign for micro do not count."""
+    return "".join(unicodedata.normalize("NFKC", unit).lower().split()).replace(
+        "\N{GREEK SMALL LETTER MU}", "u"
+    )
+
+
+class _Uses:
+    """What a study makes of each of its columns."""
+
+    def __init__(self, question: Question) -> None:
+        self.roles: dict[str, set[str]] = defaultdict(set)
+        for role, column in uses(question):
+            self.roles[column].add(role)
+        tests = [test for _, test in every_test(question)]
+        self.tested_for_blanks = {test.column for test in tests if test.operator == "blank"}
+        self._computed = {column for _, column in operands(question)} | {test.column for test in tests}
+        self.scaled = {column for _, column in (*operands(question), *measures(question))}
+        self.scaled |= {test.column for test in tests if test.operator[0] in "<>"} | {*question.modifiers}
+        plan = question.follow_up
+        stops = plan.on_treatment.columns if plan and plan.on_treatment else ()
+        # The study's own keys say what a blank means in these.
+        self._may_be_blank = {plan.treatment_time, plan.competing_time, *stops} if plan else set()
+
+    def reads_blanks(self, column: str) -> bool:
+        return bool(self.roles[column] - _ADJUSTED or column in self._computed)
+
+    def rests_on(self, column: str, doubt: Doubt) -> bool:
+        match doubt:
+            case "lacking":
+                return "covariate" in self.roles[column]
+            case "blanks":
+                return self.reads_blanks(column) and column not in self.tested_for_blanks | self._may_be_blank
+            case "constant":
+                return "cohort" in self.roles[column]
+        return column in self.scaled
+
+
+def listed_guesses(
+    question: Question,
+    entries: Dictionary,
+    sites: RegisteredSites,
+    declared: Mapping[str, Declarations],
+    of_loading: Mapping[str, Sequence[Guess]],
+    catalog: Catalog,
+) -> tuple[ListedGuess, ...]:
+    """`entries` already have the declarations. `of_loading` has what each site guessed to read its source."""
+    study = _Uses(question)
+    found: dict[Guess, list[str]] = defaultdict(list)
+    for site in sites.sites:
+        for each in of_loading.get(site, ()):
+            is_used = question.is_omop or each.column is None or each.column in study.roles
+            if is_used and not (each.setting == "row" and entries.row_for(site)):
+                found[each].append(site)
+    if not question.is_omop:
+        found |= _of_words(question, entries, catalog)
+        for column in study.roles:
+            is_temporal = any(offer.kind in TEMPORAL for offer in catalog.get(column, ()))
+            for doubt, names in _of_column(column, entries.entry(column), sites, declared):
+                is_moot = doubt == "unit" and (is_temporal or len(sites.sites) == 1)
+                if study.rests_on(column, doubt) and not is_moot:
+                    found[guess(column, doubt)] = names
+    return tuple(
+        ListedGuess(**structs.asdict(each), sites=tuple(sorted(names[:MOST_NAMED])), site_count=len(names))
+        for each, names in [*found.items()][:MOST_LISTED]
+    )
+
+
+def _of_column(
+    column: str, entry: Entry, sites: RegisteredSites, declared: Mapping[str, Declarations]
+) -> Iterable[tuple[Doubt, list[str]]]:
+    described, found = sites.descriptions(column), defaultdict[Doubt, list[str]](list)
+    for name, site in sites.sites.items():
+        is_absent = site.columns is not None and column not in site.columns
+        if entry.is_lacking_at(name) or not (is_absent or name in described):
+            continue
+        for doubt in doubts(described.get(name), declared.get(name, _NOTHING).of(column)):
+            is_settled = entry.blank_for(name) if doubt == "blanks" else entry.is_checked_at(name)
+            if not is_settled:
+                found[doubt].append(name)
+    return found.items()
+
+
+_NOTHING = Declarations()
+
+
+def _of_words(question: Question, entries: Dictionary, catalog: Catalog) -> Iterator[tuple[Guess, list[str]]]:
+    """This one is the network's to settle, so it has no site."""
+    for column, words in unregistered_words(question, catalog).items():
+        if not (entries.entry(column).levels or entries.entry(column).type == "code"):
+            named = some_of((repr(word[:40]) for word in words), 4)
+            sentence = f"No hospital has registered {named} in {column!r}. It is taken for rare, not wrong."
+            yield Guess(setting=dotted("columns", column, "levels"), sentence=sentence, column=column), []
