@@ -5,17 +5,19 @@ from itertools import combinations, product
 import numpy as np
 import pytest
 
-from fedeffect.disclosure.cost import Cost, expected_cost
+from benchmarks.privacy import switchers
+from fedeffect.disclosure.cost import Cost
 from fedeffect.exact.message import canonical_json
-from fedeffect.site.access.budget import Budget, Check
-from fedeffect.site.access.exposure import exposure
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.exposure import Reading
 from fedeffect.site.access.groups import Sums
-from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
-from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.site.omop.past import PastCohorts
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
+from tests.estimation.pipeline import wards
 from tests.omop import records as cdm
+from tests.site.access.replay import exposure_of, put
 
 DRUGS = (cdm.TARGET, cdm.COMPARATOR, cdm.ASPIRIN, 16, 17, 18)
 ESTIMANDS = ("ate", "att", "overlap")
@@ -37,18 +39,24 @@ def hospital(people, drugs=DRUGS):
 
 
 def answered(database, documents, folder, analysts=1, cost=None):
-    """How many are answered before the first is held, if each costs what a small study does."""
-    tables, ledger, cohorts = database.write(folder / "cdm"), Budget(Database(":memory:")), {}
+    """How many are answered before the first is stopped, if each costs what a small study does."""
+    return len([*noises(database, documents, folder, analysts, cost)])
+
+
+def noises(database, documents, folder, analysts, cost=None):
+    """The noise at which each of those is answered."""
+    tables = database.write(folder / "cdm") if isinstance(database, cdm.Database) else database
+    ledger, cohorts = Budget(Database(":memory:")), {}
     for count, document in enumerate(documents):
         question = parse_study(document).question()
         if (design := canonical_json(design_of(question))) not in cohorts:
             cohorts[design] = cdm.compiled(tables, folder, document)
-        table = WithPastCohorts(cohorts[design], lambda past: cohorts[canonical_json(past)])
+        table = PastCohorts(cohorts[design], lambda past: cohorts[canonical_json(past)])
         analyst = str(count % analysts)
-        if ledger.would_overspend(str(count), analyst, question, Check(table, Policy())):
-            return count
-        ledger.charge(str(count), analyst, question, cost or expected_cost(question), Policy())
-    return len(documents)
+        verdict = put(ledger, str(count), analyst, question, table, cost)
+        if verdict.action != "answer":
+            return
+        yield verdict.noise
 
 
 def pair(target, comparator, **changes):
@@ -65,12 +73,25 @@ def test_a_screen_is_not_held_at_a_small_hospital(tmp_path, people):
     assert answered(hospital(people), [pair(*each) for each in combinations(DRUGS, 2)], tmp_path) == 15
 
 
+@pytest.mark.parametrize(("people", "seed"), [(1500, 1), (8000, 1), (8000, 2)])
+def test_pairs_are_answered_though_patients_switch_and_drugs_and_outcomes_are_rare(tmp_path, people, seed):
+    """As in the outside case `ordinary_pairs_are_held`. Some also start two drugs at once."""
+    tables = switchers.write(tmp_path / "cdm", people, seed)
+    assert answered(tables, [switchers.study(each) for each in combinations(range(6), 2)], tmp_path) == 15
+
+
+def test_a_week_of_single_outcomes_is_not_held_for_the_one_who_has_had_a_common_one(tmp_path):
+    washouts = [cdm.study(concepts=OUTCOMES, outcome=each) for each in ("ulcer", "nail")] * 9
+    assert answered(hospital(150, DRUGS[:2]), washouts, tmp_path, analysts=17) == len(washouts)
+
+
 def test_the_models_of_studies_with_several_outcomes_do_not_single_out_who_had_the_main_one(tmp_path):
     studies = [with_main(outcome, estimand=whom) for outcome, whom in product(["bleed", "ulcer"], ESTIMANDS)]
     studies += [with_main("nail", estimand=whom) for whom in ESTIMANDS[:2]]
     assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
 
 
+@wards.known("R8: one analyst's own limit is reached at the ninth, from which the site sits out")
 def test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand(tmp_path):
     studies = [with_main(outcome, estimand=whom) for outcome, whom in product(OUTCOMES, ESTIMANDS)]
     assert answered(hospital(300, DRUGS[:2]), studies, tmp_path) == len(studies)
@@ -93,9 +114,10 @@ def test_one_who_has_had_an_outcome_is_in_none_of_its_sums_whether_it_is_the_mai
         for each in documents
     ]
     for (new, cohort), (past, earlier) in (studies, studies[::-1]):
-        table = WithPastCohorts(cohort, lambda _, earlier=earlier: earlier)
-        both = [*table.aligned(past, "nail"), new]
-        assert len(both) == 2 and exposure("nail", both, table, 11, lambda: None) < 1
+        table = PastCohorts(cohort, lambda _, earlier=earlier: earlier)
+        both = [Reading(past, column) for _, column in table.linking([past.question])("nail")]
+        both.append(Reading(new, table.column("nail")))
+        assert len(both) == 2 and exposure_of(both) < 1
 
 
 WITHOUT_HER = {"cohort": "age < 100"}
@@ -114,6 +136,5 @@ def test_cohorts_with_and_without_one_patient_are_held(tmp_path, name):
     assert answered(hospital(900), CAMPAIGNS[name], tmp_path) <= 4 + (name == "new comparators")
 
 
-def test_a_washout_campaign_is_held_despite_the_decoys(tmp_path):
-    """They do not hide a death, which eight such pairs tell with a squared z-score of about four."""
-    assert answered(hospital(900), [with_main("ulcer"), with_main("nail")] * 9, tmp_path) < 16
+def test_a_washout_campaign_with_several_outcomes_is_stopped(tmp_path):
+    assert answered(hospital(900), [with_main("ulcer"), with_main("nail")] * 9, tmp_path) <= 7

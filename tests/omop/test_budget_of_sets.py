@@ -5,15 +5,13 @@ from itertools import combinations, product
 import numpy as np
 
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.disclosure.cost import expected_cost
 from fedeffect.messages.protocol import Limits
 from fedeffect.planning.planner import first_step
 from fedeffect.site.access.budget import Budget, Check
-from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.answers import answer
 from fedeffect.site.database import Database
-from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.site.omop.past import PastCohorts
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline import wards
 from tests.omop import hospitals
@@ -31,7 +29,7 @@ def test_the_budget_links_two_secondary_outcomes_that_one_concept_set_qualifies(
     first, second = study("first", cdm.NAIL), study("second", cdm.DIABETES)
     past, new = (cdm.compiled(tables, tmp_path, each) for each in (first, second))
     asked = parse_study(first).question()
-    linked = WithPastCohorts(new, lambda _: past).aligned(Sums(asked, expected_cost(asked)), "second")
+    linked = PastCohorts(new, lambda _: past).linking([asked])("second")
     assert len([*linked]) > 0
 
 
@@ -45,7 +43,7 @@ def test_many_overlapping_sets_cannot_count_a_rare_concept_free_of_the_budget(tm
         database = hospital(300, DRUGS[:2])
         database.rows["condition_occurrence"] += [(1 + person, cdm.AIDS, -20) for person in range(patients)]
         table = cdm.compiled(database, tmp_path, document)
-        ledger, read = Budget(Database(":memory:")), WithPastCohorts(table, lambda _: table)
+        ledger, read = Budget(Database(":memory:")), PastCohorts(table, lambda _: table)
         if ledger.would_overspend("key", "ann", asked, Check(read, Policy())):
             return [0]
         request, limits = first_step(asked).request, [Limits(secret=f"{patients} {n}") for n in range(8)]

@@ -1,6 +1,5 @@
 """One site of OMOP tables, with a scripted coordinator."""
 
-import asyncio
 import os
 import shutil
 
@@ -18,8 +17,9 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
 from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
-from fedeffect.site.access.exposure import exposure
+from fedeffect.site.access.exposure import Exposures, Reading
 from fedeffect.site.access.groups import Sums
+from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import (
     Approval,
     ColumnRules,
@@ -29,9 +29,10 @@ from fedeffect.site.access.policy import (
     open_policy,
     write_policy,
 )
+from fedeffect.site.access.verdict import SITS_OUT
 from fedeffect.site.copies import cohorts_folder
 from fedeffect.site.omop.offer import Offer
-from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.site.omop.past import PastCohorts
 from fedeffect.site.tasks.workspaces import bytes_under
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
@@ -158,7 +159,7 @@ def test_the_budget_can_read_a_cohort_whose_history_has_made_room(tmp_path, monk
     monkeypatch.setattr("fedeffect.site.omop.cohorts._KEPT_SHARE", (used - 1) / 2**20)
     cohorts.prune([], Resources(disk_mb=1))
     for node in (cohorts, site.restart().cohorts):
-        assert node.latest(old.manifest.design, ALLOWED).read("age", 0, old.rows).tolist() == ages
+        assert node.finder(ALLOWED)(old.manifest.design).read("age", 0, old.rows).tolist() == ages
         assert node.open(new.version) and not node.open(old.version)
     node.compiled(old.manifest.design, ALLOWED)
     assert node.open(old.version).history.patients(np.arange(old.rows), 4).any()
@@ -263,29 +264,26 @@ async def test_approval_shows_the_question_in_words_and_covers_every_round(site)
     assert (await site.script.run("study", asked))[-1][1].route == "summary"
 
 
-@pytest.mark.parametrize(("other_cohort", "is_held"), [("age > 0", False), ("age < 100", True)])
-async def test_the_budget_follows_a_patient_through_new_names_and_designs(site, other_cohort, is_held):
+@pytest.mark.parametrize(("other_cohort", "is_stopped"), [("age > 0", False), ("age < 100", True)])
+async def test_the_budget_follows_a_patient_through_new_names_and_designs(site, other_cohort, is_stopped):
     database, _ = hospitals.hospital(0, 300)
     database.patient(999, (cdm.TARGET, 0), (cdm.BLEED, 9), born=1890)
     database.write(site.tables)
     write_policy(site.home.policy_file, replace(ALLOWED, approval=Approval(budget=1.5)))
     site.start()
 
-    async def study_again_and_again():
+    async def study_until_it_sits_out():
         for number in range(12):
             name, cohort = f"bleed_{number}", other_cohort if number % 2 else "age > 0"
             changes = {"concepts": {name: [cdm.BLEED]}, "follow_up": {"horizon": 300 + number}}
             rounds = await site.script.run(name, question(outcome=name, cohort=cohort, **changes))
-            assert rounds[-1][1].route == "summary"
-
-    def held():
-        return operator.held_studies(site.home.path)
+            if rounds[-1][1].route != "summary":
+                return rounds[-1][1].refusal.reason
+        return None
 
     await until(lambda: site.script.registered)
-    studying = asyncio.create_task(study_again_and_again())
-    await until(lambda: studying.done() or held())
-    assert [each.over_budget for each in held()] == [True] * is_held
-    assert studying.cancel() if is_held else studying.exception() is None
+    assert await study_until_it_sits_out() == (SITS_OUT if is_stopped else None)
+    assert not operator.held_studies(site.home.path)
 
 
 @pytest.mark.parametrize("role", ["during", "censor_at"])
@@ -302,8 +300,8 @@ def test_the_budget_links_two_outcomes_that_one_concept_set_qualifies_or_censors
 
     earlier, past = compiled("first", cdm.BLEED, True)
     for name, is_linked in (("linked", True), ("unlinked", False)):
-        table = WithPastCohorts(compiled(name, cdm.ULCER, is_linked)[1], lambda _: past)
-        assert len([*table.aligned(earlier, f"days_to_{name}")]) == is_linked
+        table = PastCohorts(compiled(name, cdm.ULCER, is_linked)[1], lambda _: past)
+        assert len([*table.linking([earlier.question])(f"days_to_{name}")]) == is_linked
 
 
 def test_site_check_reports_faults_of_quality(tmp_path):
@@ -351,12 +349,17 @@ def test_the_budget_counts_an_earlier_study_only_against_those_who_were_in_its_t
         return Site(tmp_path / name, source).cohorts.compiled(design_of(question()), ALLOWED)
 
     def exposed(past):
-        table = WithPastCohorts(new, lambda _: past)
-        studies = [*table.aligned(Sums(question(), expected_cost(question())), "one_drug_on_day_0")]
-        return exposure("one_drug_on_day_0", studies, table, 11, lambda: None)
+        """Of the new cohort's patients, by the earlier study alone."""
+        table, asked = PastCohorts(new, lambda _: past), question(follow_up={"horizon": 99})
+        ((_, column),) = table.linking([asked])("one_drug_on_day_0")
+        earlier = Reading(Sums(asked, expected_cost(asked)), column)
+        sets = PatientSets()
+        Exposures(sets, 11).of(earlier, [])
+        ours = sets.add(sets.numbers(new.keys(0, new.rows)))
+        return sets.cells.overlaps[0, ours]
 
     new = compiled("new", range(1, 30))
-    assert exposed(new) > 0
+    assert exposed(new) == 29
     assert exposed(compiled("strangers", range(30, 60))) == 0
 
 

@@ -13,7 +13,6 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.site import answers, pooled_answers
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.decoyed_sums import _Without
 from fedeffect.study.omop.columns import OBSERVED
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
@@ -39,25 +38,44 @@ def study(tmp_path_factory):
     return table, requests, noise_and_cost(run.request, run.summaries["site"], seals=True)[1]
 
 
-def test_a_washout_campaign_is_held_once_it_shows_a_usual_patient_through_the_decoys(study, tmp_path):
+class WithPriorOutcome:
+    """The table, as if one more patient had had an outcome before."""
+
+    def __init__(self, table, outcome, row):
+        self._table, self._outcome, self._row = table, outcome, row
+
+    def events(self, outcome, start, stop):
+        events = self._table.events(outcome, start, stop)
+        if outcome != self._outcome or not start <= self._row < stop:
+            return events
+        return events._replace(excluded=np.union1d(events.excluded, [self._row - start]))
+
+    def __getattr__(self, name):
+        return getattr(self._table, name)
+
+
+def test_a_washout_campaign_is_stopped_once_it_shows_a_usual_patient(study, tmp_path):
     table, (*_, request), cost = study
     asked, workspace = PooledScore.read(request), Workspace(tmp_path / "work")
     vetted = answers.vetted(request, "site", table, Limits(), workspace)
 
     def in_deviations(left_out):
-        rest = _Without(table, asked.question.outcome, np.arange(table.rows) == left_out)
+        rest = WithPriorOutcome(table, asked.question.outcome, left_out)
         draft = pooled_answers.answer(request, "site", vetted, rest, Limits(), workspace)
         noise = np.r_[asked.layout.noise_steps, score_layout(asked.own_plan(draft.summary)).noise_steps]
         return np.r_[draft.sums, draft.summary.arrays["own"]] / noise
 
     moves = in_deviations(-1) - np.array([*map(in_deviations, range(table.rows))])
-    axes, lengths, _ = np.linalg.svd(moves[moves.any(axis=1)], full_matrices=False)
     alike = {key: DOCUMENT[key] for key in ("modifiers", "subgroups")}
     campaign = [with_main("ulcer", **alike), with_main("nail", **alike)] * 9
     studies = answered(hospital(300, DRUGS[:2]), campaign, tmp_path, cost=cost)
-    # Along each axis: the noise on the difference of two means, and decoys with one patient's variance.
-    squared_z = np.square(axes) @ (lengths**2 / (4 / studies + lengths**2 / table.rows))
-    assert np.median(squared_z) == pytest.approx(Policy().approval.budget, rel=0.2)
+    each = np.median(np.square(moves[moves.any(axis=1)]).sum(axis=1))
+
+    def squared_z(count):
+        """Of the difference of two means."""
+        return each / (1 / (count // 2) + 1 / (count - count // 2))
+
+    assert squared_z(studies) <= Policy().approval.budget < squared_z(studies + 2)
 
 
 class Unobserved:

@@ -28,7 +28,7 @@ def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Prote
         further, cost = noise_and_cost(request, draft.summary, seals=limits.seals)
         if not limits.seals:
             layout = summaries.unsealed_layout(request, draft.summary)
-            limits = structs.replace(limits, further_noise=further)
+            limits = structs.replace(limits, further_noise=limits.further_noise * further)
     sent = replace(protect(request, site, draft.summary, limits), cost=cost)
     exact = draft.sums
     require(exact is not None and exact.shape == (layout.size,), "it lacks the sums that the round asks for")

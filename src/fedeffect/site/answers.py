@@ -1,6 +1,5 @@
 """A site's answer to each round: the one entry point to its work on rows."""
 
-from functools import partial
 from typing import cast
 
 from msgspec.structs import replace
@@ -20,7 +19,6 @@ from fedeffect.messages.cohort.provenance import with_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import SHARED_STEPS, Header, core_of, header_of, with_header
 from fedeffect.site import pooled_answers
-from fedeffect.site.decoyed_sums import with_decoys
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import as_recorded, for_every_outcome, only_for_secondary_events
@@ -88,9 +86,6 @@ def _answer(request: Message, site: str, table: Table, limits: Limits, workspace
         if header.encoding is None:
             first_round = dry_run.answer if header.dry_run else profile_round.answer
             return first_round(header, table, limits, workspace)
-        pooled = partial(pooled_answers.answer, request, site, table, limits=limits, workspace=workspace)
-        if compiled is not None and header.step == "score":
-            return with_decoys(pooled, request, site, compiled, limits)
-        return pooled(compiled)
+        return pooled_answers.answer(request, site, table, compiled, limits, workspace)
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error

@@ -18,6 +18,10 @@ def cohorts_folder(home: SiteHome) -> Path:
     return home.data / "cohorts"
 
 
+def budget_folder(home: SiteHome) -> Path:
+    return home.data / "budget"
+
+
 @contextmanager
 def check_folder(home: SiteHome) -> Iterator[Path]:
     """A scratch folder for `site check`. If that is killed, the lock goes, and the folder can be swept."""
@@ -46,7 +50,7 @@ def drop_copies(home: SiteHome) -> None:
     """Removes every copy, but that of a check which is still running. The hospital's own files stay."""
     sweep_checks(home)
     home.in_hand_file.unlink(missing_ok=True)
-    copies = home.snapshots_folder, home.stores_folder, cohorts_folder(home)
+    copies = home.snapshots_folder, home.stores_folder, cohorts_folder(home), budget_folder(home)
     for folder in (*copies, home.work_folder, home.pins_folder):
         for path in folder.glob("*"):
             shutil.rmtree(path) if path.is_dir() else path.unlink()

@@ -18,7 +18,6 @@ from fedeffect.messages.request import question_of
 from fedeffect.site import answers, operator
 from fedeffect.site.access import budget
 from fedeffect.site.access.budget import Budget, Check
-from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.policy import Policy, Release
 from fedeffect.site.database import Database
@@ -29,6 +28,7 @@ from fedeffect.study.model import FollowUp, OnTreatment
 from fedeffect.study.series import parse_series
 from fedeffect.wire import site_api
 from tests.estimation.pipeline import wards
+from tests.site.access.replay import exposure
 from tests.site.harness import Hospital, question, until
 
 ROWS = 1000
@@ -150,8 +150,6 @@ def test_a_narrow_window_is_charged_whether_or_not_the_patient_is_in_it(window, 
                 "cost",
                 [Sums(replace(question(), **changes), Cost(outcome=5.0))],
                 hospital(),
-                11,
-                lambda: None,
             )
             > 3.9
         )
@@ -182,7 +180,7 @@ def test_table_one_counts_against_each_covariate():
     """Fifty studies with a patient and fifty without, each of which spends 0.12 on the covariate."""
     studies = in_turn(*({"covariates": ("hiv",), "cohort": cohort} for cohort in (None, "n <> 17")))
     asked = [Sums(replace(question(), **changes), Cost(covariate=0.12)) for changes in studies[:100]]
-    assert exposure("hiv", asked, hospital(), 11, lambda: None) == pytest.approx(0.8 * 0.12 * 25, rel=0.01)
+    assert exposure("hiv", asked, hospital()) == pytest.approx(0.8 * 0.12 * 25, rel=0.01)
 
 
 def test_dry_runs_aimed_at_one_patient_are_held_in_time():
@@ -254,7 +252,7 @@ def test_a_series_whose_outcome_reads_a_column_of_its_cohorts_is_not_held():
 def test_exposure_is_the_squared_z_score_of_the_best_guess():
     """Ten studies with a patient and ten without: the difference of two means, each of ten draws."""
     studies = [Sums(question(cohort=cohort), Cost(outcome=10.0)) for cohort in (None, "n <> 17")]
-    assert exposure("died", studies, hospital(), 11, lambda: None) == pytest.approx(0.8 * 5, rel=0.01)
+    assert exposure("died", studies, hospital()) == pytest.approx(0.8 * 5, rel=0.01)
 
 
 def test_a_spent_budget_holds_only_new_studies_of_that_analyst_column_and_month(monkeypatch):
@@ -480,7 +478,7 @@ def test_a_month_of_studies_with_many_subgroups_is_checked_in_bounded_memory():
     month = screening(40, lambda _: [f"n - 33 * FLOOR(n / 33) = {j}" for j in range(32)])
     tracemalloc.start()
     try:
-        assert exposure("died", month, hospital(), 11, lambda: None) < 4
+        assert exposure("died", month, hospital()) < 4
         assert tracemalloc.get_traced_memory()[1] < 50e6
     finally:
         tracemalloc.stop()
@@ -491,7 +489,7 @@ def test_more_sums_than_are_checked_do_not_hide_a_campaign():
         return [f"n < {100 + 25 * j + k / 100} OR n = {who}" for j in range(16) for who in (917, -1)]
 
     table = hospital()
-    early, late = (exposure("died", screening(n, pairs), table, 11, lambda: None) for n in (10, 80))
+    early, late = (exposure("died", screening(n, pairs), table) for n in (10, 80))
     assert early < 4 < late and late > 6 * early
 
 
@@ -520,7 +518,10 @@ def test_a_cheap_answer_is_charged_whether_or_not_it_could_be_aimed():
 def repeats_answered(ledger, asked, times):
     for count in range(times):
         key, occasion = repr(asked), f"{asked} {count}"
-        if ledger.would_overspend(key, "ann", asked, Check(hospital(), Policy()), occasion=occasion):
+        if (
+            ledger.verdict(key, "ann", asked, Check(hospital(), Policy()), occasion=occasion).action
+            != "answer"
+        ):
             return count
         ledger.charge_again(key, "ann", occasion)
         ledger.charge(key, "ann", asked, expected_cost(asked), Policy())

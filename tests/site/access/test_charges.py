@@ -65,13 +65,13 @@ def test_a_questions_fitting_rounds_are_counted_until_its_estimate_is_charged():
 
     def rounds_answered():
         for number in range(1000):
-            if ledger.fitting_would_overspend("ann", asked, Check(table, Policy())):
+            if ledger.fitting_verdict("ann", asked, Check(table, Policy())).action == "ask":
                 return number
             ledger.charge_fitting(str(number), "ann", asked, Policy())
         return 1000
 
     assert rounds_answered() == 2 * MAX_ROUNDS
-    assert not ledger.fitting_would_overspend("ann", asked, Check(table, Policy()), family=1)
+    assert ledger.fitting_verdict("ann", asked, Check(table, Policy()), family=1).action == "answer"
     ledger.charge("estimate", "ann", asked, Cost(outcome=0.4), Policy())
     assert database.rows("SELECT key FROM spending") == [("estimate",)]
     assert rounds_answered() == 2 * MAX_ROUNDS

@@ -56,6 +56,10 @@ def test_analysts_who_share_a_campaign_get_only_twice_as_far_as_one(name):
 
 
 @pytest.mark.parametrize("analysts", [2, 17])
-def test_a_shared_washout_is_held_though_its_outcome_is_common(tmp_path, analysts):
+def test_a_shared_washout_tells_no_more_than_nine_studies_with_the_usual_noise(tmp_path, analysts):
     database = omop.hospital(150, omop.DRUGS[:2])
-    assert omop.answered(database, omop.CAMPAIGNS["a washout"] * 2, tmp_path, analysts) <= 9
+    shares = [
+        1 / each for each in omop.noises(database, omop.CAMPAIGNS["a washout"] * 12, tmp_path, analysts)
+    ]
+    assert len(shares) < 96
+    assert 1 / sum(shares[::2]) + 1 / sum(shares[1::2]) >= 1 / 5 + 1 / 4

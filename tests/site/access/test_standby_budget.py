@@ -5,13 +5,10 @@ import time
 import msgspec
 
 from fedeffect.disclosure.cost import Cost
-from fedeffect.site.access import spending
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
-from fedeffect.study.parse import parse_study
 from fedeffect.wire import site_api
-from tests.omop.test_budget import with_main
 from tests.site.access.test_budget import answered
 from tests.site.harness import question
 
@@ -34,9 +31,3 @@ def test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_
         standby.recover([estimate(str(seed), asked)], Policy())
     following = [{"cohort": "n <> 17", "seed": 24}]
     assert answered(following, ledger=standby) == answered(following, ledger=main)
-
-
-def test_a_study_whose_cost_is_unknown_may_be_from_before_decoys():
-    database, told = Database(":memory:"), estimate("old", parse_study(with_main("nail")))
-    Budget(database).recover([msgspec.structs.replace(told, cost=msgspec.UNSET)], Policy())
-    assert not spending.read(database.value("SELECT question FROM spending"), 1).may_have_decoys

@@ -1,31 +1,30 @@
-"""Each analyst's privacy budget: how far their recent studies may single out any one patient.
+"""The record of what a site's recent answers told, by which `verdict.py` judges each new one.
 
-Noise hides a patient in one study, but many studies aimed at that patient average it away. A study that
-would pass the budget waits for the hospital's approval. Every analyst can read the others' results, so
-there is a larger budget for them all together. A site that has lost its record of spending rebuilds it from
-the network's list of the studies that it answered.
+Noise hides a patient in one study, but many studies that single her out average it away. A site that has lost
+its record rebuilds it from the network's list of the studies that it answered.
 """
 
 import time
-from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import lru_cache
-from typing import NamedTuple, Protocol, runtime_checkable
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import DRY_RUN, PLANNING, Cost, charged, expected_cost
-from fedeffect.disclosure.decisions import DECISION_COST, always_enough
+from fedeffect.disclosure.decisions import DECISION_COST
+from fedeffect.disclosure.noise import Noise
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages.cohort.provenance import without_measurements
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.site.access import spending
-from fedeffect.site.access.exposure import exposure
 from fedeffect.site.access.groups import Asked, Counts, Sums
+from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.verdict import NOISES, Cohorts, Entry, Looks, Verdict, judge
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table
@@ -35,9 +34,7 @@ Aside = Callable[[], AbstractContextManager[None]]
 
 WINDOW_S = 30 * 86_400  # how long a study counts against the budget; a judgement
 
-_POOLED, _MOST_POOLED, _NO_RISE = 2, 200, 0.0025
-"""Judgements: the budgets that all analysts have together, the other analysts' latest entries that count,
-which bounds the time, and the share of a budget by which a study may raise an exposure that is past that."""
+_MOST_POOLED = 200  # of the other analysts' latest entries count, which bounds the time; a judgement
 
 _TABLES_KEPT = 32  # whose looks are remembered; a judgement, for the studies in progress
 
@@ -45,97 +42,116 @@ _MOST_ROUNDS = (
     200  # that fit a question's models before it is scored; twice what a coordinator allows a study
 )
 
+_SETS_FORMAT = 1  # raise it if a name in `movers.py` comes to mean other patients
+
 _REFUSED = " refused"
 _AGAIN = " again "  # between an answer's key and a further occasion for opening it
-
-_Looks = dict[tuple[str | None, str], tuple[set[str], float]]
-"""By analyst, or None for all, and column: the entries at the last look, and their exposure."""
 
 
 class Check(NamedTuple):
     """The patients and the policy by which an answer is judged. The long work is done within `aside`."""
 
-    table: Table
+    table: Table | Cohorts
     policy: Policy
-    checkpoint: Callable[[], None] = lambda: None
     aside: Aside = nullcontext
 
 
-class _Entry(NamedTuple):
-    key: str
-    analyst: str
-    asked: Asked
-
-
-@runtime_checkable
-class _Aligning(Protocol):
-    """A table that was compiled for one study. Earlier ones had other tables, with other names."""
-
-    version: str
-
-    def aligned(self, asked: Asked, column: str) -> Iterator[Asked]: ...
-
-    def own(self, asked: Asked) -> Asked: ...
-
-    def close_calls(self, question: Question, counts: range) -> list[frozenset[int]]: ...
-
-    def outsiders(self) -> Table: ...
-
-
 class Budget:
-    def __init__(self, database: Database) -> None:
-        self._database = database
-        self._looks: Callable[[str], _Looks] = lru_cache(_TABLES_KEPT)(lambda version: {})
-        self._reserved: list[_Entry] = []
+    def __init__(self, database: Database, folder: Path | None = None) -> None:
+        """The `folder` keeps the patient sets over a restart."""
+        self._database, self._folder = database, folder
+        self._looks: Callable[[str], Looks] = lru_cache(_TABLES_KEPT)(lambda version: {})
+        self._sets: dict[object, PatientSets] = {}
+        self._reserved: list[Entry] = []
         """Answers that are being computed."""
 
+    def noise_of(self, question: Question, version: str) -> int | None:
+        """The multiple of the noise's variance at which the question was admitted, on this table."""
+        query = "SELECT noise FROM admitted WHERE fitting = ? AND version = ? AND at > ?"
+        noise: int | None = self._database.value(
+            query, _fitting_key(question), version, time.time() - WINDOW_S
+        )
+        return noise
+
+    def admission(self, analyst: str, question: Question, check: Check) -> Verdict:
+        """Judges a whole study before its first round, and chooses the noise of every round."""
+        entry = Entry("admission of " + _fitting_key(question), analyst, _expected(question, check.policy))
+        with self._counting(entry):
+            return self._verdict(entry, check, noises=[*NOISES])
+
+    def admit(
+        self, study: str, analyst: str, question: Question, version: str, policy: Policy, noise: int
+    ) -> int:
+        """Sets the study's cost aside until its estimate is charged. Gives the noise, which a twin may have
+        fixed meanwhile."""
+        is_free = Noise(Limits(min_cell=policy.release.min_cell, mu=policy.release.mu)).is_off
+        expected = None if is_free else spending.written(_expected(question, policy, noise=noise))
+        row = _fitting_key(question), version, noise, study, analyst, time.time(), expected
+        with self._database.transaction(durable=False) as connection:
+            connection.execute("DELETE FROM admitted WHERE at <= ?", [time.time() - WINDOW_S])
+            connection.execute("INSERT OR IGNORE INTO admitted VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+        return self.noise_of(question, version) or noise
+
+    def release(self, study: str) -> None:
+        """Frees what was set aside for a study that has ended."""
+        if self._database.value("SELECT 1 FROM admitted WHERE study = ? AND expected NOT NULL", study):
+            self._database.change("UPDATE admitted SET expected = NULL WHERE study = ?", study, durable=False)
+
+    def free_memory(self) -> None:
+        self._sets = {}
+
     def reserving(
-        self, key: str, analyst: str, question: Question, policy: Policy, dry_run: bool
+        self, key: str, analyst: str, question: Question, policy: Policy, dry_run: bool, noise: int = 1
     ) -> AbstractContextManager[None]:
         """Counts an answer that is being computed against any other task's check. Keep the turn from the end
         of this to `charge`."""
-        return self._counting(_Entry(key, analyst, _expected(question, policy, dry_run)))
+        return self._counting(Entry(key, analyst, _expected(question, policy, dry_run, noise)))
 
     @contextmanager
-    def _counting(self, entry: _Entry) -> Iterator[None]:
+    def _counting(self, entry: Entry) -> Iterator[None]:
         self._reserved.append(entry)
         try:
             yield
         finally:
             self._reserved.remove(entry)
 
-    def charge(self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy) -> None:
+    def charge(
+        self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy, noise: float = 1
+    ) -> None:
         """Records an answer, once for each `key`. An estimate's cost includes that of its fitting."""
-        self._enter(key, analyst, _sums(question, cost, policy))
+        self._enter(key, analyst, _sums(question, cost, policy, noise))
         if cost != DRY_RUN:
             fitting = _fitting_key(question)
             with self._database.transaction(durable=False) as connection:
                 connection.execute("DELETE FROM spending WHERE key = ?", [fitting])
                 connection.execute("DELETE FROM accounted WHERE study GLOB ?", [fitting + "*"])
+                connection.execute("UPDATE admitted SET expected = NULL WHERE fitting = ?", [fitting])
 
     def charge_fitting(
-        self, key: str, analyst: str, question: Question, policy: Policy, family: int = 0
+        self, key: str, analyst: str, question: Question, policy: Policy, family: int = 0, noise: float = 1
     ) -> None:
         """Records a round that fits the models, since a coordinator may never ask for the estimate."""
         fitting = _fitting_key(question)
         if not self._database.value("SELECT 1 FROM spending WHERE key = ?", fitting):
-            self._enter(fitting, analyst, _sums(question, PLANNING, policy))
+            self._enter(fitting, analyst, _sums(question, PLANNING, policy, noise))
         self._database.change(
             "INSERT OR IGNORE INTO accounted VALUES (?)", f"{fitting} {family} {key}", durable=False
         )
 
-    def fitting_would_overspend(
-        self, analyst: str, question: Question, check: Check, family: int = 0
-    ) -> bool:
-        """The first round is judged as the whole study would be, and later ones by their number.
-
-        Those for the models of each `family` of subgroups are counted apart.
+    def fitting_verdict(
+        self, analyst: str, question: Question, check: Check, family: int = 0, noise: int = 1
+    ) -> Verdict:
+        """Unless the study's cost is set aside, its first round is judged as the whole study would be. Later
+        ones are judged by their number. Those for the models of each `family` of subgroups are counted apart.
         """
         fitting, count = _fitting_key(question), "SELECT count(*) FROM accounted WHERE study GLOB ?"
         if self._database.value(count, fitting + "*"):
             rounds = self._database.value(count, f"{fitting} {family} *")
-            return rounds >= _MOST_ROUNDS and analyst not in check.policy.approval.trusted
-        return self.would_overspend(fitting, analyst, question, check)
+            is_endless = rounds >= _MOST_ROUNDS and analyst not in check.policy.approval.trusted
+            return Verdict("ask" if is_endless else "answer", noise)
+        if self._database.value("SELECT 1 FROM admitted WHERE fitting = ? AND expected NOT NULL", fitting):
+            return Verdict("answer", noise)
+        return self.verdict(fitting, analyst, question, check, noise=noise)
 
     def charge_again(self, key: str, analyst: str, occasion: str) -> None:
         """Charges what an answer cost before, if it has been given, once more for each `occasion`.
@@ -182,9 +198,7 @@ class Budget:
         """Charges each recent study that this record has not seen: at the most, unless its cost is told."""
         for each in self.uncharged(studies):
             question = msgspec.convert(each.definition, Study).question()
-            asked: Asked = replace(
-                _expected(question, policy, each.answer == "dry_run"), may_have_decoys=False
-            )
+            asked: Asked = _expected(question, policy, each.answer == "dry_run")
             if each.cost:
                 asked = _sums(question, msgspec.convert(each.cost, Cost), policy)
             elif each.answer == "refusal":
@@ -197,7 +211,7 @@ class Budget:
             row = key, analyst, at or time.time(), spending.written(asked), max(asked.columns.values())
             self._database.change("INSERT OR IGNORE INTO spending VALUES (?, ?, ?, ?, ?)", *row)
 
-    def would_overspend(
+    def verdict(
         self,
         key: str,
         analyst: str,
@@ -205,110 +219,78 @@ class Budget:
         check: Check,
         dry_run: bool = False,
         occasion: str | None = None,
-    ) -> bool:
-        """Whether this answer could take the analyst past the budget. Its cost is not yet known, so it counts
-        as a small study's, which is the dearest.
+        noise: int = 1,
+    ) -> Verdict:
+        """On one answer, whose noise is fixed. Its cost is not yet known, so it counts as a small study's,
+        which is the dearest.
 
         An answer that will be charged must be reserved first, so that a check that begins meanwhile sees it.
         """
-        entry = _Entry(key, analyst, _expected(question, check.policy, dry_run))
-        return self._would_pass(entry, check, occasion)
+        entry = Entry(key, analyst, _expected(question, check.policy, dry_run))
+        return self._verdict(entry, check, occasion, [noise])
 
-    def refusal_would_overspend(self, key: str, analyst: str, question: Question, check: Check) -> bool:
-        with self._counting(entry := _Entry(key, analyst, _of_a_refusal(question, check.policy))):
-            return self._would_pass(entry, check)
+    def would_overspend(
+        self, key: str, analyst: str, question: Question, check: Check, dry_run: bool = False
+    ) -> bool:
+        """Whether the answer would pass a limit if it had no more than the usual noise."""
+        return self.verdict(key, analyst, question, check, dry_run).action != "answer"
 
-    def _would_pass(self, new: _Entry, check: Check, occasion: str | None = None) -> bool:
-        trusted = check.policy.approval.trusted
+    def refusal_verdict(self, key: str, analyst: str, question: Question, check: Check) -> Verdict:
+        with self._counting(entry := Entry(key, analyst, _of_a_refusal(question, check.policy))):
+            return self._verdict(entry, check)
+
+    def _verdict(
+        self, new: Entry, check: Check, occasion: str | None = None, noises: Sequence[int] = (1,)
+    ) -> Verdict:
+        trusted, since = check.policy.approval.trusted, time.time() - WINDOW_S
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", new.key)
         if new.analyst in trusted or (is_repeat and (occasion is None or self.has_seen(occasion))):
-            return False
+            return Verdict("answer", noises[0])
         query = "SELECT key, analyst, question, spent FROM spending WHERE at > ? AND instr(key, ?) = ? "
-        pattern = (new.key, 1) if is_repeat else (_AGAIN, 0)
-        rows = self._database.rows(query + "ORDER BY rowid", time.time() - WINDOW_S, *pattern)
-        reserved = [each for each in self._reserved if each.key != new.key and each.analyst not in trusted]
+        rows = self._database.rows(
+            query + "ORDER BY rowid", since, *((new.key, 1) if is_repeat else (_AGAIN, 0))
+        )
+        query = "SELECT fitting, analyst, expected, 0 FROM admitted WHERE at > ? AND expected NOT NULL"
+        set_aside = [] if is_repeat else self._database.rows(query, since)
+        reserved = [each for each in self._reserved if each.key != new.key and not is_repeat]
+        sets = self._sets_for(check.table)
         with check.aside():
-            fitting = _fitting_key(new.asked.question)
-            rows = [row for row in rows if row[0] != fitting]
+            began = time.thread_time()
+            computing = {_fitting_key(each.asked.question) for each in (new, *reserved)}
+            fitted = {_fitting_key(new.asked.question), *(row[0] for row in set_aside)}
+            rows = [row for row in rows if row[0] not in fitted]
             others = [row for row in rows if row[1] not in (new.analyst, *trusted)]
             rows = [row for row in rows if row[1] == new.analyst] + others[-_MOST_POOLED:]
-            recent = [_Entry(key, whose, spending.read(text, spent)) for key, whose, text, spent in rows]
+            rows += [row for row in set_aside if row[0] not in computing]
+            recent = [Entry(key, whose, spending.read(text, spent)) for key, whose, text, spent in rows]
             if is_repeat and recent:  # its cost is known
-                new = new._replace(asked=recent[0].asked)
-            if not is_repeat:
-                recent += reserved
-            is_omop = new.asked.question.is_omop
-            recent = [each for each in recent if each.asked.question.is_omop == is_omop]
+                new, noises = new._replace(asked=recent[0].asked), [1]
+            recent = [
+                each
+                for each in recent + reserved
+                if each.asked.question.is_omop == new.asked.question.is_omop and each.analyst not in trusted
+            ]
             # Looks are kept by a column's name, which means another thing in each compiled table.
-            version = check.table.version if isinstance(check.table, _Aligning) else ""
-            looks = {} if is_repeat else self._looks(version)
-            return _is_exposing(new, recent, check, looks)
+            looks = {} if is_repeat else self._looks(getattr(check.table, "version", ""))
+            known = len(sets.named)
+            verdict = judge(new, recent, check.table, check.policy, sets, looks, noises)
+            if len(sets.named) > known:
+                sets.note_work(time.thread_time() - began)
+            return verdict
 
-
-def _is_exposing(new: _Entry, recent: list[_Entry], check: Check, looks: _Looks) -> bool:
-    table, policy, budget = check.table, check.policy, check.policy.approval.budget
-    known: dict[Hashable, float] = {}
-    if isinstance(table, _Aligning):
-        if _counts_a_concept(new, recent, table, policy):
-            return True
-        new = new._replace(asked=table.own(new.asked))
-
-    def exposed(column: str, studies: list[Asked], own: bool = False) -> float:
-        outsiders = table.outsiders() if isinstance(table, _Aligning) else None
-        least = policy.release.min_cell
-        return exposure(
-            column, studies, table, least, check.checkpoint, known, extrapolates=own, outsiders=outsiders
-        )
-
-    for column, cost in sorted(new.asked.columns.items()):
-        pooled = _reading(column, recent, table)
-        own = [each for each in pooled if each.analyst == new.analyst]
-        scopes = [(new.analyst, own, budget), (None, pooled, _POOLED * budget)]
-        for whose, past, most in scopes[: 1 + (len(pooled) > len(own))]:
-            seen, found = looks.get((whose, column), (set(), 0.0))
-            # Computing exposure reads the whole table, so it waits until the budget could be full.
-            since = sum(each.asked.columns[column] for each in past if each.key not in seen)
-            if found + cost + since <= most:
-                continue
-            studies = [each.asked for each in past]
-            found = exposed(column, [*studies, new.asked], whose is not None)
-            looks[whose, column] = {each.key for each in past}, found
-            # A study that adds nothing is not held for others', or they could stop its analyst.
-            if found > most and (whose or found > exposed(column, studies) + _NO_RISE * budget):
-                return True
-    return False
-
-
-def _counts_a_concept(new: _Entry, recent: list[_Entry], table: _Aligning, policy: Policy) -> bool:
-    """Whether too many overlapping concept sets would have been said to have enough patients, or not.
-
-    Each has a threshold of its own, so the share that pass gives their count. A set that a further study
-    names again is ordinary work, and tells less than that study's Table 1.
-    """
-    release = policy.release
-    counts = range(release.min_cell - 1, always_enough(Limits(min_cell=release.min_cell, mu=release.mu)) + 1)
-    if not (sets := Counter(table.close_calls(new.asked.question, counts))):
-        return False
-    own, pooled = sets.copy(), sets.copy()
-    for each in recent:
-        pooled |= (its := Counter(table.close_calls(each.asked.question, counts)))
-        if each.analyst == new.analyst:
-            own |= its
-    most = max(policy.approval.budget / (DECISION_COST * release.mu**2), 1)
-    return any(
-        sum(copies for each, copies in told.items() if not each.isdisjoint(concepts)) > limit
-        for concepts in sets
-        for told, limit in ((own, most), (pooled, _POOLED * most))
-    )
-
-
-def _reading(column: str, entries: list[_Entry], table: Table) -> list[_Entry]:
-    """The entries that read the column."""
-    if isinstance(table, _Aligning):
-        entries = [
-            each._replace(asked=asked) for each in entries for asked in table.aligned(each.asked, column)
-        ]
-    return [each for each in entries if column in each.asked.columns]
+    def _sets_for(self, table: Table | Cohorts) -> PatientSets:
+        """Compiled cohorts share theirs. Each version of a flat table has its own, and two are kept."""
+        name = "cohorts" if isinstance(table, Cohorts) else getattr(table, "version", table)
+        sets = self._sets.pop(name, None)
+        self._sets = dict([*self._sets.items()][-1:])
+        if sets is None or sets.is_overgrown:
+            file = self._folder and self._folder / f"{name}-{_SETS_FORMAT}"
+            sets = PatientSets(file)
+            for old in self._folder.glob("*") if self._folder else ():
+                if old not in (file, *(each.file for each in self._sets.values())):
+                    old.unlink(missing_ok=True)
+        self._sets[name] = sets
+        return sets
 
 
 def occasion_of(task: site_api.Task, request: Message, limits: Limits) -> str | None:
@@ -333,17 +315,12 @@ def _fitting_key(question: Question) -> str:
     return "fitting " + sha256(canonical_json(without_measurements(question)))
 
 
-def _sums(question: Question, cost: Cost, policy: Policy) -> Sums:
-    scale = policy.release.mu**2 / question.noise_factor
-    may_have_decoys = question.is_omop and cost not in (DRY_RUN, PLANNING)
-    spent = charged(question, cost) * scale
-    with_no_table_one = charged(question, expected_cost(question)) * scale
-    by_traits = max(spent.member - with_no_table_one.member, 0.0) * may_have_decoys
-    return Sums(question, spent, may_have_decoys=may_have_decoys, by_traits=by_traits)
+def _sums(question: Question, cost: Cost, policy: Policy, noise: float = 1) -> Sums:
+    return Sums(question, charged(question, cost) * (policy.release.mu**2 / question.noise_factor / noise))
 
 
-def _expected(question: Question, policy: Policy, dry_run: bool) -> Sums:
-    return _sums(question, DRY_RUN if dry_run else expected_cost(question), policy)
+def _expected(question: Question, policy: Policy, dry_run: bool = False, noise: int = 1) -> Sums:
+    return _sums(question, DRY_RUN if dry_run else expected_cost(question), policy, noise)
 
 
 def _of_a_refusal(question: Question, policy: Policy) -> Counts:

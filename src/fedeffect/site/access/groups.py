@@ -2,17 +2,18 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
 from msgspec import Struct
+from xxhash import xxh3_128_hexdigest
 
-from fedeffect.disclosure.cost import PLANNING, Cost
-from fedeffect.disclosure.decoys import Decoys
+from fedeffect.disclosure.cost import Cost
 from fedeffect.messages.cohort.criteria import criteria
-from fedeffect.study.conditions import Condition, Not, conjuncts
+from fedeffect.study.conditions import Condition, Not, Test, conjuncts
 from fedeffect.study.derived import sources
-from fedeffect.study.formulas import ColumnReference, Formula, names
+from fedeffect.study.formulas import ColumnReference, Formula, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.omop.columns import prior
@@ -26,6 +27,7 @@ _SUBTRACTED_SHARE = 0.8
 further. It is the most that a reader was measured to get; see journal/privacy-budget.md."""
 
 Reader = Condition | ColumnReference
+Derived = tuple[tuple[str, Formula], ...]
 
 
 class _Sum(NamedTuple):
@@ -34,7 +36,25 @@ class _Sum(NamedTuple):
     cost: float
     is_refitted: bool = False
     """Whether the sum that it could be subtracted from is of another study, with other models."""
-    has_decoys: bool = False
+    of_outcome: bool = False
+
+
+class Tests(NamedTuple):
+    """A study's tests of other columns, in its sums of one column."""
+
+    each: tuple[tuple[Test, Derived], ...]
+    columns: tuple[str, ...]  # that they read
+    name: str
+
+
+class Summed(NamedTuple):
+    """One study's sums of one column, each with its cost."""
+
+    as_read: list[tuple["Group", float]]
+    groups: list[tuple["Group", float]]
+    """Here a reader of a single column counts as that column itself."""
+    is_uneven: bool
+    tests: Tests
 
 
 class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
@@ -53,41 +73,45 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
 
         return {column: max(outside(arm, costs) for arm in arms) for column, costs in self._groups.items()}
 
-    def groups(self, column: str, *, by_value: bool) -> Iterator[tuple["Group", float]]:
-        """Those that sum the column, with their costs.
-
-        Unless `by_value`, a reader of a single column counts as that column itself.
-        """
-        for group, cost in self._groups.get(column, {}).items():
-            is_column = not by_value and _is_plain(group.reader, dict(group.derived))
-            yield (group._replace(reader=None) if is_column else group), cost
+    def summed(self, column: str, *, at_risk: bool = False) -> Summed:
+        """With `at_risk`, a design's other outcome is summed without those who have had it before."""
+        flag = self._prior_flags.get(column) if at_risk else None
+        if (column, flag) not in self._summed:
+            also = (Not(parse_condition(flag)),) if flag else ()
+            costs = self._groups.get(column, {}).items()
+            as_read = [(replace(group, within=group.within + also), cost) for group, cost in costs]
+            groups = [(group.of_the_column(), cost) for group, cost in as_read]
+            is_uneven = any(group.is_uneven(column) for group, _ in groups)
+            self._summed[column, flag] = Summed(as_read, groups, is_uneven, _tests(column, groups))
+        return self._summed[column, flag]
 
     def is_main(self, column: str) -> bool:
         """Whether the column is the main outcome, or its time."""
         follow_up = self.question.follow_up
         return column in (self.question.outcome, follow_up and follow_up.time)
 
-    def at_risk(self, column: str) -> tuple[Condition, ...]:
-        """What else holds of the patients in its `groups`, if the column is a design's other outcome."""
-        flag = prior_flags(self.question).get(column)
-        return (Not(parse_condition(flag)),) if flag else ()
+    @cached_property
+    def _summed(self) -> dict[tuple[str, str | None], Summed]:
+        return {}
+
+    @cached_property
+    def _prior_flags(self) -> dict[str, str]:
+        """For the columns of a design's other outcomes, the flag of those who had that outcome before."""
+        others = other_outcomes(self.question) if self.question.is_omop else []
+        return {name: prior(other.text) for other in others for name in (other.text, other.time) if name}
 
     @cached_property
     def _groups(self) -> dict[str, dict["Group", float]]:
         derived = formulas(self.question)
         found: dict[str, dict[Group, float]] = defaultdict(lambda: defaultdict(float))
-        for reader, within, cost, is_refitted, has_decoys in self._sums():
+        for reader, within, cost, is_refitted, of_outcome in self._sums():
             checkpoints.check()
             if is_refitted and _is_plain(reader, derived):
                 cost *= _SUBTRACTED_SHARE
-            group = Group(reader, within, (*derived.items(),), self._decoys if has_decoys else None)
+            group = Group(reader, within, (*derived.items(),), of_outcome)
             for column in sources(names(reader), derived) if cost else ():
                 found[column][group] += cost
         return dict(found)
-
-    @property
-    def _decoys(self) -> Decoys | None:
-        return None
 
     def _sums(self) -> Iterator[_Sum]:
         raise NotImplementedError
@@ -101,23 +125,6 @@ class Sums(Asked, frozen=True):
     """A summary's sums."""
 
     cost: Cost
-    wider: str | None = None
-    """`modelled_cohort`, where the question no longer shows it."""
-    may_have_decoys: bool = False
-    """Dry runs have none, and nor had any summary up to release 0.5.0."""
-    by_traits: float = 0.0
-    """The part of the cost of membership that is told by a patient's own traits, which decoys lack."""
-    decoys: Decoys | None = None
-    """Known only beside its table."""
-
-    @property
-    def _decoys(self) -> Decoys | None:
-        return self.decoys
-
-    @property
-    def modelled_cohort(self) -> str | None:
-        """The patients behind the models and the other outcomes, whichever outcome is the main one."""
-        return self.wider or for_every_outcome(self.question).cohort
 
     def _sums(self) -> Iterator[_Sum]:
         question, cost, cohort = self.question, self.cost, self._cohort
@@ -126,24 +133,18 @@ class Sums(Asked, frozen=True):
         subgroups = [*map(parsed, question.subgroups.values())]
         outcomes = _main_readers(question)
         others = _other_readers(question)
-        modelled = (parsed(text),) if (text := self.modelled_cohort) else ()
+        modelled = (parsed(text),) if (text := for_every_outcome(question).cohort) else ()
         arms = (*cohort, treated), (*cohort, Not(treated))
         for arm in arms:
             for outcome in outcomes:
-                yield _Sum(outcome, arm, cost.outcome, is_refitted=True)
-                yield from (_Sum(outcome, (*arm, each), cost.subgroup) for each in subgroups)
+                yield _Sum(outcome, arm, cost.outcome, is_refitted=True, of_outcome=True)
+                yield from (_Sum(outcome, (*arm, each), cost.subgroup, of_outcome=True) for each in subgroups)
             for other in others:
-                yield _Sum(other, (*modelled, arm[-1]), cost.other_outcome, is_refitted=True)
-            yield from self._competing(arm, subgroups, modelled)
-        planned = min(PLANNING.member, cost.member - cost.whole)
-        hidden = max(cost.member - cost.whole - planned - self.by_traits, 0.0)
-        for among, member, has_decoys in (
-            (cohort, hidden, True),
-            (cohort, cost.member - cost.whole - hidden, False),
-            (modelled, cost.modelled + cost.whole, False),
-        ):
-            yield from (_Sum(each, (), member, True, has_decoys) for each in among)
-            yield _Sum(treated, among, member, True, has_decoys)
+                yield _Sum(other, (*modelled, arm[-1]), cost.other_outcome, is_refitted=True, of_outcome=True)
+            yield from (each._replace(of_outcome=True) for each in self._competing(arm, subgroups, modelled))
+        for among, member in (cohort, cost.member - cost.whole), (modelled, cost.modelled + cost.whole):
+            yield from (_Sum(each, (), member, is_refitted=True) for each in among)
+            yield _Sum(treated, among, member, is_refitted=True)
         yield from (_Sum(each, (), cost.lost, is_refitted=True) for each in cohort)
         terms = [*map(parsed, criteria(question))]
         yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
@@ -157,9 +158,9 @@ class Sums(Asked, frozen=True):
         selecting = {term.columns() for term in terms if _is_plain(term, formulas(question))}
         for each in traits:
             if tuple({*names(each.reader)}) not in selecting:
-                yield each._replace(has_decoys=True)
+                yield each
             elif each.within != arms[1]:
-                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE, has_decoys=True)
+                yield _Sum(cohort[0], (), each.cost * _SUBTRACTED_SHARE)
 
     def _competing(
         self, arm: tuple[Condition, ...], subgroups: list[Condition], modelled: tuple[Condition, ...]
@@ -201,10 +202,21 @@ class Counts(Asked, frozen=True):
             )
 
 
-def prior_flags(question: Question) -> dict[str, str]:
-    """For the columns of a design's other outcomes, the flag of those who had that outcome before."""
-    others = other_outcomes(question) if question.is_omop else []
-    return {name: prior(other.text) for other in others for name in (other.text, other.time) if name}
+def _tests(column: str, groups: Iterable[tuple["Group", float]]) -> Tests:
+    read = {
+        (node, group.derived): sources(names(node), dict(group.derived))
+        for group, _ in groups
+        for part in filter(None, (*group.within, group.reader))
+        for node in nodes(part)
+        if isinstance(node, Test)
+    }
+    others = tuple(test for test, columns in read.items() if column not in columns)
+    return Tests(others, tuple(sorted({name for test in others for name in read[test]})), _name(others))
+
+
+def _name(parsed: object) -> str:
+    """It is the same in every process."""
+    return xxh3_128_hexdigest(repr(parsed).encode(errors="backslashreplace"))
 
 
 def _is_plain(reader: Reader | None, derived: Iterable[str]) -> bool:
@@ -232,13 +244,37 @@ def _other_readers(question: Question) -> list[Reader]:
     return [*(_reader(question, other.text, other.kind) for other in others), *map(ColumnReference, times)]
 
 
-class Group(NamedTuple):
+@dataclass(frozen=True)
+class Group:
     """The patients whose value in some column can move one sum."""
 
     reader: Reader | None  # through which the column is read, or None if it is summed as it is
     within: tuple[Condition, ...]  # all of them hold
-    derived: tuple[tuple[str, Formula], ...] = ()
-    decoys: Decoys | None = None
+    derived: Derived = ()
+    of_outcome: bool = False
+    """Whether the reader is an outcome, so that another outcome may decide who can move the sum."""
+
+    @cached_property
+    def name(self) -> str:
+        return _name(self)
+
+    @property
+    def formulas(self) -> list[Formula]:
+        return [*filter(None, (*self.within, self.reader)), *(formula for _, formula in self.derived)]
+
+    @cached_property
+    def whole(self) -> "Group":
+        """As if the column were summed as it is."""
+        return Group(None, self.within, self.derived)
+
+    def of_the_column(self) -> "Group":
+        return self.whole if _is_plain(self.reader, dict(self.derived)) else self
+
+    @property
+    def mixes_columns(self) -> bool:
+        """Whether the reader is more than tests of one column each, which must all hold."""
+        terms = conjuncts(self.reader) if isinstance(self.reader, Condition) else filter(None, [self.reader])
+        return not all(_is_plain(each, dict(self.derived)) for each in terms)
 
     @property
     def picks_patients(self) -> bool:

@@ -8,7 +8,7 @@ to find too many. So both are given: only the first may hide a patient, and the 
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +27,18 @@ from fedeffect.support.caching import cached_property
 _SPREAD, _MOST_TRIALS = 5, 24
 
 
-class _Everyone(CachedTable):
+class Column(NamedTuple):
+    """A column of the table that a study read."""
+
+    table: Table
+    name: str
+    version: str = ""
+    """That of a compiled cohort. All studies of a flat table are judged on one version of it."""
+    rules: tuple[str, ...] = ()
+    """The flags without which a compiled row is in none of the sums."""
+
+
+class Everyone(CachedTable):
     """The table as it would be if every patient had one value in a column."""
 
     def __init__(self, table: Table, column: str, value: Values) -> None:
@@ -156,8 +167,18 @@ class Influence:
 
     @cached_property
     def _trials(self) -> list[Table]:
-        others = trial_tables(self._own, self._column, self._derived.values(), *self._span)
+        tests = tests_of(self._column, self._derived.values())
+        values = trial_values(self._own, self._column, tests, *self._span)
+        others = (Everyone(self._own, self._column, value) for value in values)
         return [self._table, *(WithDerived(table, self._derived) for table in others)]
+
+
+def by_patient(moved: NDArray[Any], firsts: NDArray[np.intp]) -> NDArray[Any]:
+    """For each patient, the movement of whichever of their rows moves the sum furthest."""
+    if len(firsts) == moved.shape[-1]:
+        return moved
+    high, low = (each.reduceat(moved, firsts, axis=-1) for each in (np.maximum, np.minimum))
+    return np.where(np.abs(high) >= np.abs(low), high, low)
 
 
 def _departures(tried: Sequence[Values]) -> NDArray[Any]:
@@ -170,19 +191,23 @@ def _departures(tried: Sequence[Values]) -> NDArray[Any]:
     return (apart / (np.abs(apart).max() or 1.0) + (blanks != blanks[0])).astype(np.float32)
 
 
-def trial_tables(
-    table: Table, column: str, formulas: Iterable[Formula], start: int, stop: int, least: int = 0
-) -> list[Table]:
-    """Copies of the table with the column set to one value each: values that these rows hold, across their
-    range and on each side of each test. With `least`, only values that so many rows answer the tests as."""
+def tests_of(column: str, formulas: Iterable[Formula]) -> list[Test]:
+    found = dict.fromkeys(node for formula in formulas for node in nodes(formula))
+    return [node for node in found if isinstance(node, Test) and node.column == column]
+
+
+def trial_values(
+    table: Table, column: str, written: Iterable[Test], start: int, stop: int, least: int = 0
+) -> list[Values]:
+    """Values that these rows hold, across their range and on each side of each test. With `least`, only
+    values that so many rows answer the tests as."""
     values = read_columns(table, [column], start, stop)[column]
     keys = values.codes if isinstance(values, Labels) else np.asarray(values)
     _, firsts, counts = np.unique(keys, return_index=True, return_counts=True)
     distinct, tests = values[firsts], []
-    for test in dict.fromkeys(node for formula in formulas for node in nodes(formula)):
-        if isinstance(test, Test) and test.column == column:
-            with suppress(ColumnMismatch):
-                tests.append(test.evaluate({column: distinct}).holds)
+    for test in written:
+        with suppress(ColumnMismatch):
+            tests.append(test.evaluate({test.column: distinct}).holds)
     if least and tests:
         kinds = np.unique(tests, axis=1, return_inverse=True)[1].ravel()
         if (usual := np.bincount(kinds, counts)[kinds] >= least).any():
@@ -192,4 +217,4 @@ def trial_tables(
     chosen += [int(at) for holds in tests for at in (holds.argmax(), holds.argmin())]
     if table.kinds[column] in TEMPORAL:
         distinct = np.asarray(distinct)
-    return [_Everyone(table, column, distinct[at : at + 1]) for at in [*dict.fromkeys(chosen)][:_MOST_TRIALS]]
+    return [distinct[at : at + 1] for at in [*dict.fromkeys(chosen)][:_MOST_TRIALS]]

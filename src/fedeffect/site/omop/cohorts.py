@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from fedeffect.data.omop import sources
@@ -17,6 +17,7 @@ from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source, TableError, Unreadable
+from fedeffect.exact.message import canonical_json
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.tasks.memory import MB, give_back
@@ -104,12 +105,15 @@ class Cohorts:
                 self._compiled[key] = version
             return cohort
 
-    def latest(self, design: Design, policy: Policy) -> StoredCohort:
-        """The design's cohort as it was last compiled, or else as it is now. It may have lost its history."""
-        for cohort in filter(None, map(self._columns, self.versions())):
-            if cohort.manifest.design == design:
-                return cohort
-        return self.compiled(design, policy)
+    def finder(self, policy: Policy) -> Callable[[Design], StoredCohort]:
+        """Gives a design's cohort as last compiled, or else as it is now. It may have lost its history."""
+
+        @cache
+        def latest() -> dict[bytes, StoredCohort]:
+            kept = filter(None, map(self._columns, reversed(self.versions())))
+            return {canonical_json(cohort.manifest.design): cohort for cohort in kept}
+
+        return lambda design: latest().get(canonical_json(design)) or self.compiled(design, policy)
 
     @contextmanager
     def _turn(self, state: str) -> Iterator[float]:

@@ -179,11 +179,12 @@ class Gate:
             return refusal
         question = question_of(answer.request)
         self._charged_again(answer)
+        noise = answer.limits.further_noise**2
         if sent.cost and not Noise(answer.limits).is_off:
-            self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy)
+            self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy, noise)
         elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:
             family = header_of(answer.request).family
-            self._budget.charge_fitting(answer.key, answer.task.owner, question, policy, family)
+            self._budget.charge_fitting(answer.key, answer.task.owner, question, policy, family, noise)
         return answer
 
     def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:

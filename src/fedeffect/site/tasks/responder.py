@@ -5,6 +5,7 @@ Only the thread that holds the turn, which is the lock in `threads`, may call it
 
 import dataclasses
 import json
+import math
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -32,7 +33,8 @@ from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Aside, Budget, Check, is_charged, occasion_of
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.copies import cohorts_folder, drop_copies
+from fedeffect.site.access.verdict import SITS_OUT, Verdict
+from fedeffect.site.copies import budget_folder, cohorts_folder, drop_copies
 from fedeffect.site.database import Database
 from fedeffect.site.decisions.store import BookStore
 from fedeffect.site.declaring import declarations_of, loading_guesses
@@ -41,7 +43,7 @@ from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.loading.loader import Loader
 from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
 from fedeffect.site.omop.offer import Offer
-from fedeffect.site.omop.past import WithPastCohorts
+from fedeffect.site.omop.past import PastCohorts
 from fedeffect.site.omop.permitted import PermittedCohort, check_usable
 from fedeffect.site.release.gate import ProposedRefusal, ProposedSummary
 from fedeffect.site.release.outbox import Outbox
@@ -82,6 +84,10 @@ class Held(Exception):
 
 
 class _Rejected(Exception):
+    pass
+
+
+class _SitsOut(Exception):
     pass
 
 
@@ -131,7 +137,7 @@ class Responder:
         self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self.loader, home.pins_folder)
         self.approvals = Approvals(database, BookStore(home).rejected)
-        self._outbox, self._budget = Outbox(database), Budget(database)
+        self._outbox, self._budget = Outbox(database), Budget(database, budget_folder(home))
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
         self.cores = Offloader(events)
 
@@ -205,7 +211,7 @@ class Responder:
                 if task.pin:  # nobody is asked to approve a study whose table is gone
                     self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)
                 table = cohorts.current(aside) if cohorts else self.loader.current(aside)
-                asked = "", task.owner, question, self._check(table, policy, aside, lambda: None)
+                asked = "", task.owner, question, self._check(table, policy, aside)
                 over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
                 self._await_approval(task, question, came, over_budget=over_budget)
             snapshot = self._pins.snapshot(task, secret := self._home.pin_secret(), aside, cohorts)
@@ -232,6 +238,10 @@ class Responder:
             return ProposedRefusal(task, pin, status, str(error), question, extract=extract)
         except _Rejected:
             reason = REJECTED
+        except _SitsOut:
+            self._budget.release(task.study)
+            self._events.log("sat_out", study=task.study, analyst=task.owner)
+            reason = SITS_OUT
         except PinLost:
             if may_be_covered:
                 raise
@@ -250,7 +260,8 @@ class Responder:
     def repairing(self) -> Iterator[None]:
         """Wraps any use of the data folder. What is found damaged or gone is rebuilt at the next try."""
         self._home.make_folders()
-        self._home.work_folder.mkdir(exist_ok=True)
+        for folder in (self._home.work_folder, budget_folder(self._home)):
+            folder.mkdir(exist_ok=True)
         try:
             yield
         except Damaged as damage:
@@ -270,6 +281,7 @@ class Responder:
             self._kept_versions = set()
             self._workspaces.drop(study)
             self.approvals.forget_undecided(study)
+            self._budget.release(study)
             if study not in keeping_tables_of:
                 self._pins.drop(study)
 
@@ -283,6 +295,7 @@ class Responder:
 
     def free_memory(self) -> None:
         self._workspaces.free_memory()
+        self._budget.free_memory()
         self.cores.rest(0)
         give_back()
 
@@ -303,6 +316,7 @@ class Responder:
 
     def drop_all_tables(self) -> None:
         self._workspaces.keep_versions(())
+        self._budget.free_memory()
         self._offers, self._kept_versions, self._studied = {}, set(), None
         self.cores.rest(0)
         drop_copies(self._home)
@@ -320,10 +334,23 @@ class Responder:
             self._cohorts, design_of(question), policy, checkpoint_for(policy.resources, wanted)
         )
 
-    def _check(self, table: Pinned, policy: Policy, aside: Aside, checkpoint: Callable[[], None]) -> Check:
-        find = partial(self._cohorts.latest, policy=policy)
-        patients = table if isinstance(table, Snapshot) else WithPastCohorts(table, find)
-        return Check(patients, policy, checkpoint, aside)
+    def _check(self, table: Pinned, policy: Policy, aside: Aside) -> Check:
+        patients = table if isinstance(table, Snapshot) else PastCohorts(table, self._cohorts.finder(policy))
+        return Check(patients, policy, aside)
+
+    def _obey(self, verdict: Verdict, task: site_api.Task, question: Question) -> None:
+        """A hospital that is reviewing the study anyway decides whether to sit out."""
+        if verdict.action == "sit out" and not self.approvals.was_held(task.study):
+            raise _SitsOut
+        if verdict.action != "answer":
+            self._await_approval(task, question)
+
+    def _admitted_noise(self, task: site_api.Task, question: Question, version: str, check: Check) -> int:
+        """Profile's counts are not charged, so a study that would be stopped later is stopped before them."""
+        if (noise := self._budget.noise_of(question, version)) is None:
+            self._obey(verdict := self._budget.admission(task.owner, question, check), task, question)
+            noise = self._budget.admit(task.study, task.owner, question, version, check.policy, verdict.noise)
+        return noise
 
     def _await_approval(
         self,
@@ -352,6 +379,7 @@ class Responder:
         try:
             return self._answer(task, pin, request, snapshot, policy, workspace, aside, seating)
         except (NotEstimable, StudyError) as error:
+            self._budget.release(task.study)
             reason, rows = str(error), error.cohort_rows if isinstance(error, NotEstimable) else None
             if isinstance(error, NotEstimable) and error.is_foregone:  # it tells nothing, so it is free
                 return ProposedRefusal(task, pin, "not_estimable", reason, _study_of(request), rows)
@@ -370,9 +398,8 @@ class Responder:
                 rows = max(found, always_enough(limits))  # the same for none and for a few
                 if is_out_of_reach(found, limits):  # so the cohort's patients did not decide it
                     charged = replace(study, cohort=None)
-        check = self._check(snapshot, policy, aside, workspace.checkpoint)
-        if self._budget.refusal_would_overspend(key, task.owner, charged, check):
-            self._await_approval(task, study)
+        check = self._check(snapshot, policy, aside)
+        self._obey(self._budget.refusal_verdict(key, task.owner, charged, check), task, study)
         return ProposedRefusal(
             task, pin, "not_estimable", reason, study, rows, decided=(key, limits, charged)
         )
@@ -389,10 +416,14 @@ class Responder:
         seating: str,
     ) -> ProposedSummary:
         limits = self._home.limits(policy, snapshot.version, seating)
-        key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
-        question = question_of(request)
+        header, question, study = header_of(request), question_of(request), _study_of(request)
         if isinstance(snapshot, Snapshot):
-            repeats.check(header_of(request), self._site, snapshot, policy, limits, workspace.memo)
+            repeats.check(header, self._site, snapshot, policy, limits, workspace.memo)
+        check = self._check(snapshot, policy, aside)
+        noise = 1 if header.dry_run else self._admitted_noise(task, study, snapshot.version, check)
+        if header.step != "profile":
+            limits = replace(limits, further_noise=math.sqrt(noise))
+        key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         is_kept = self._outbox.answer(key) is not None
         occasion = occasion_of(task, request, limits)
         is_new_draw = occasion is not None and not self._budget.has_seen(occasion)
@@ -401,24 +432,18 @@ class Responder:
             answers.vetted(request, self._site, _permitted(snapshot, question), limits, workspace)
             if not is_new_draw:
                 return kept
-        header = header_of(request)
         with ExitStack() as stack:
-            study = _study_of(request)
             asked = key, task.owner, study
-            check = partial(self._check, snapshot, policy, aside, workspace.checkpoint)
-            if is_charged(request) and not is_kept:
-                stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run))
-            # Profile's counts are not charged, so a study that would be held later is held before them.
-            if header.step in ("profile", "score") and self._budget.would_overspend(
-                *asked, check(), header.dry_run, occasion
-            ):
-                self._await_approval(task, study)
-            if is_kept:
-                return kept
-            if header.step not in ("profile", "score") and self._budget.fitting_would_overspend(
-                task.owner, study, check(), header.family
-            ):
-                self._await_approval(task, study)
+            if not is_charged(request):
+                if header.step != "profile":
+                    verdict = self._budget.fitting_verdict(task.owner, study, check, header.family, noise)
+                    self._obey(verdict, task, study)
+            else:
+                if not is_kept:
+                    stack.enter_context(self._budget.reserving(*asked, policy, header.dry_run, noise))
+                self._obey(self._budget.verdict(*asked, check, header.dry_run, occasion, noise), task, study)
+                if is_kept:
+                    return kept
             stack.enter_context(aside())
             draft = self.cores.answer(
                 request,

@@ -1,0 +1,130 @@
+"""Reads from a table who can move each sum, and enters them among the patient sets."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import cache, lru_cache
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.flat.selection import first_rows
+from fedeffect.site.access import structural_zeros
+from fedeffect.site.access.groups import Group, Tests
+from fedeffect.site.access.influence import Column, Influence, by_patient
+from fedeffect.site.access.patient_sets import Indices, Movers, PatientSets, Weighted
+from fedeffect.study.conditions import Condition, Mask
+from fedeffect.study.table import spans
+from fedeffect.support import checkpoints
+
+_BLOCK_ROWS = 1 << 17
+_AT_ONCE = 32  # sums that are read in one pass, each with a bit or a few for every patient
+_BITS = 4  # to which a formula's movement is rounded; `substitution.py` reads formulas exactly
+_FEW_SHARE = 0.25  # of a group: a judgement, so that `died OR fell` in a tiny arm picks out no few
+_FULL = 2**_BITS - 1
+
+_Packed = list[tuple[NDArray[np.uint8], int]]  # for each block: (planes, bytes), and its patients
+
+
+class Sum(NamedTuple):
+    """One group's sum of one column."""
+
+    column: Column
+    group: Group
+
+
+class Reader:
+    """Each sum is read once for each version of its table."""
+
+    def __init__(self, sets: PatientSets, min_cell: int) -> None:
+        self._sets, self._min_cell = sets, min_cell
+        self._numbers: Callable[..., Indices] = lru_cache(1)(
+            lambda table: sets.numbers(table.keys(0, table.rows))
+        )
+
+    def name(self, column: Column, group: Group) -> str:
+        """Columns that are summed as they are, over one group, have the same movers."""
+        return f"{column.version[:16]} {self._min_cell} {group.name} {column.name if group.reader else ''}"
+
+    def movers(self, sums: dict[str, Sum]) -> dict[str, Movers]:
+        """By `name`. A sum over fewer than the smallest group is not released, and is left out."""
+        named, unread = self._sets.named, defaultdict(list)
+        for name, each in sums.items():
+            if name not in named:
+                unread[each.column.version].append(name)
+        for names in unread.values():
+            for some in (names[at : at + _AT_ONCE] for at in range(0, len(names), _AT_ONCE)):
+                named.update(dict(zip(some, self._read([sums[name] for name in some]), strict=True)))
+        return {name: found for name in sums if (found := named[name])}
+
+    def zeros(self, column: Column, tests: Tests) -> tuple[int, ...]:
+        """For each way of finding the column's structural zeros, their set. It is empty if there are none."""
+        name = f"{column.version[:16]} {self._min_cell} zeros {tests.name} {column.name}"
+        if name not in self._sets.named:
+            found = structural_zeros.patients(column, tests, self._min_cell)
+            places = tuple((self._add(column, each), 1.0) for each in found)
+            self._sets.named[name] = Movers(places, places) if places else None
+        return tuple(place for place, _ in movers.seen) if (movers := self._sets.named[name]) else ()
+
+    def _read(self, sums: list[Sum]) -> Iterable[Movers | None]:
+        table = sums[0].column.table
+        patients, variety = np.zeros(len(sums), int), np.zeros((len(sums), 2))
+        packed: list[tuple[_Packed, _Packed]] = [([], []) for _ in sums]
+        for span in spans(table, _BLOCK_ROWS):
+            firsts = np.flatnonzero(first_rows(table.keys(*span)))
+            influence = cache(lambda derived, name, span=span: Influence(table, dict(derived), name, *span))
+            for at, (column, group) in enumerate(sums):
+                checkpoints.check()
+                rows = _within(influence(group.derived, "").holds, group.within, span[1] - span[0])
+                patients[at] += np.count_nonzero(by_patient(rows, firsts))
+                own = influence(group.derived, column.name)
+                moved = own.over(group.reader, rows) if group.reader else (rows, rows)
+                for blocks, each in zip(packed[at], moved, strict=True):
+                    blocks.append((_planes(by_patient(each, firsts)), len(firsts)))
+                if group.picks_patients:
+                    assert isinstance(group.reader, Condition)
+                    holds = own.holds(group.reader)
+                    variety[at] += structural_zeros.variety(column, span, rows, moved[0] > 0, holds)
+        for at, (seen, perhaps) in enumerate(packed):
+            if patients[at] < self._min_cell:
+                yield None
+                continue
+            sets = self._entered(sums[at].column, seen)
+            is_same = all(np.array_equal(one[0], other[0]) for one, other in zip(seen, perhaps, strict=True))
+            overlaps, (varying, expected) = self._sets.cells.overlaps, variety[at]
+            moving = sum(weight * overlaps[place, place] for place, weight in sets)
+            yield Movers(
+                sets,
+                sets if is_same else self._entered(sums[at].column, perhaps),
+                is_few=bool(moving < min(self._min_cell, _FEW_SHARE * patients[at])),
+                is_constant=bool(structural_zeros.is_unlike_chance(varying, expected, self._min_cell)),
+            )
+
+    def _entered(self, column: Column, blocks: _Packed) -> Weighted:
+        checkpoints.check()
+        planes = max(len(bits) for bits, _ in blocks)
+        weights: dict[int, float] = defaultdict(float)
+        for plane in range(planes):
+            is_in = [np.unpackbits(bits[plane % len(bits)], count=count) for bits, count in blocks]
+            place = self._add(column, np.flatnonzero(np.concatenate(is_in).view(bool)))
+            weights[place] += 2**plane / (2**planes - 1)
+        return tuple(weights.items())
+
+    def _add(self, column: Column, patients: Indices) -> int:
+        """A flat table's patients are numbered in its own order."""
+        return self._sets.add(self._numbers(column.table)[patients] if column.version else patients)
+
+
+def _within(holds: Callable[[Condition], Mask], conditions: Iterable[Condition], count: int) -> Mask:
+    rows = np.ones(count, bool)
+    for condition in conditions:
+        rows &= holds(condition)
+    return rows
+
+
+def _planes(moved: NDArray[Any]) -> NDArray[np.uint8]:
+    """The bits of each patient's movement, or just one if it is all or nothing."""
+    if moved.dtype == bool:
+        return np.packbits(moved)[None]
+    levels = np.rint(moved * _FULL).astype(np.uint8)
+    return np.packbits([levels & 1 << plane for plane in range(_BITS)], axis=1)

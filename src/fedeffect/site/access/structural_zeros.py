@@ -1,0 +1,125 @@
+"""Kinds of patient that never have a value, as men in `pregnant`. They are in a sum, but hide nobody.
+
+A study's test of another column may pick out such a kind. A formula or a list can pick out one patient along
+with them, so they are also sought among the values of each tested column. A column that gives nearly
+everyone's value, as a disposition gives death, marks none: whoever knows it has no need of the sums.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from fedeffect.cohort.flat.selection import first_rows
+from fedeffect.site.access.groups import Tests
+from fedeffect.site.access.influence import Column, Influence, by_patient
+from fedeffect.site.access.patient_sets import Indices
+from fedeffect.study.conditions import Mask
+from fedeffect.study.table import Labels, is_blank, spans
+from fedeffect.support import checkpoints
+
+# These are judgements.
+_BLOCK_ROWS = 16_384  # each is a random sample of the patients
+_UNLIKE_CHANCE = 3  # times the smallest group: the patients with another value whom chance would have given
+_NEARLY_ALL = 0.9  # of the rows
+
+
+def is_unlike_chance(found: ArrayLike, expected: ArrayLike, min_cell: int) -> Any:
+    return np.less(found, min_cell) & np.greater_equal(expected, _UNLIKE_CHANCE * min_cell)
+
+
+def variety(column: Column, span: tuple[int, int], rows: Mask, moved: Mask, holds: Mask) -> tuple[int, float]:
+    """The group's rows for which its condition is not as for most. Then how many there would be, if those
+    for whom the column decides it were like the rest of the group."""
+    varying = int(min(np.count_nonzero(holds & rows), np.count_nonzero(~holds & rows)))
+    if not moved.any():
+        return varying, 0.0
+    codes = _ranks(column, span)[0]
+    return varying, np.count_nonzero(moved) * float(
+        np.mean(codes[rows] != np.bincount(codes[moved]).argmax())
+    )
+
+
+def patients(column: Column, tests: Tests, min_cell: int) -> list[Indices]:
+    """Those that the tests mark, and those that the tested columns mark. Nothing, if neither marks any."""
+    found: list[list[Mask]] = []
+    for span in spans(column.table, _BLOCK_ROWS):
+        marked = _Block(column, span, min_cell).marked(tests)
+        if not found and not np.any(marked):
+            return []
+        firsts = np.flatnonzero(first_rows(column.table.keys(*span)))
+        found.append([~by_patient(~each, firsts) for each in marked])
+    return [np.flatnonzero(np.concatenate(each)) for each in zip(*found, strict=True)]
+
+
+def _ranks(column: Column, span: tuple[int, int]) -> tuple[Indices, Mask]:
+    """Each row's place among the column's values, and whether it is blank."""
+    if column.table.kinds.get(column.name, "blank") == "blank":
+        return np.zeros(span[1] - span[0], np.intp), np.ones(span[1] - span[0], bool)
+    values = column.table.read(column.name, *span)
+    keys = values.codes if isinstance(values, Labels) else np.asarray(values)
+    return np.searchsorted(np.unique(keys), keys), np.asarray(is_blank(values))
+
+
+class _Block:
+    def __init__(self, column: Column, span: tuple[int, int], min_cell: int) -> None:
+        self._column, self._span, self._min_cell = column, span, min_cell
+        codes, blank = _ranks(column, span)
+        self._is_judged = np.ones(len(codes), bool)
+        if column.version:  # a compiled cohort fills in the rows that no study of it can sum
+            self._is_judged &= ~blank
+            for rule in column.rules:
+                self._is_judged &= np.asarray(column.table.read(rule, *span)) == 1
+        self._codes, self._blank = codes[self._is_judged], blank[self._is_judged]
+        self._counts = np.bincount(self._codes[~self._blank], minlength=codes.max() + 1)
+
+    def marked(self, tests: Tests) -> NDArray[np.bool_]:
+        found = np.zeros((2, len(self._is_judged)), bool)
+        unusual = self._counts.sum() - self._counts.max() * (not self._blank.any())
+        if unusual < _UNLIKE_CHANCE * self._min_cell:
+            return found
+        table, codes = self._column.table, self._codes
+        holds = (Influence(table, dict(derived), "", *self._span).holds(test) for test, derived in tests.each)
+        found[0, self._is_judged] = self._zeros(s[self._is_judged] for each in holds for s in (each, ~each))
+        for name in tests.columns:
+            marked = self._zeros(self._kinds(self._column._replace(name=name)))
+            if not (marked.mean() > _NEARLY_ALL and np.ptp(codes[marked]) > 0):
+                found[1, self._is_judged] |= marked
+        return found
+
+    def _kinds(self, tested: Column) -> Iterator[Mask]:
+        """The rows of each common value, and of each long run in which the summed column never varies."""
+        marks, codes = _ranks(tested, self._span)[0][self._is_judged], self._codes
+        values = np.arange(marks.max() + 1)
+        evens, odds = (np.bincount(marks, ~self._blank & (codes & 1 == each)) for each in (0, 1))
+        kinds = [values]
+        if tested.table.kinds.get(tested.name) != "text" and np.count_nonzero(evens * odds == 0) > 1:
+            held = np.zeros(len(values), codes.dtype)
+            held[marks] = codes
+            varies = np.bincount(marks, codes != held[marks]) > 0
+            ends = varies[:-1] | varies[1:] | (held[:-1] != held[1:])
+            kinds.append(np.r_[0, ends.cumsum()])
+        for kind in kinds:
+            fewer = np.minimum(np.bincount(kind, evens), np.bincount(kind, odds))  # than all but the usual
+            common = np.flatnonzero(
+                is_unlike_chance(fewer, np.bincount(kind[marks], minlength=len(fewer)), self._min_cell)
+            )
+            for first, stop in zip(*np.searchsorted(kind, [common, common + 1]).tolist(), strict=True):
+                yield (first <= marks) & (marks < stop)
+
+    def _zeros(self, sides: Iterable[Mask]) -> Mask:
+        """The rows of each side where nearly all have one value, as chance would not give.
+
+        A blank is in no sum, so it never counts as another value.
+        """
+        codes, found = self._codes, np.zeros(len(self._codes), bool)
+        for side in filter(np.any, sides):
+            checkpoints.check()
+            usual = np.bincount(codes[side]).argmax()
+            alike = side & (self._blank | (codes == usual))
+            rows = np.count_nonzero(side)
+            expected = rows * (self._counts.sum() - self._counts[usual]) / len(codes)
+            if is_unlike_chance(rows - np.count_nonzero(alike), expected, self._min_cell):
+                found |= alike
+        return found

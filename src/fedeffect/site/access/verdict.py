@@ -1,0 +1,171 @@
+"""What a site does about a study, given how far it and the recent ones would single out any patient.
+
+There is a limit for each analyst, and a larger one for them all together, since each can read the others'
+results. Nobody can plan for the second. So as a patient nears it, the site asks for more noise on the studies
+that bear on her, each of which then takes only a share of what she has left.
+
+Past either limit, the site sits out if cohorts or subgroups differ by a few patients, as ordinary ones can.
+That reads no outcome. A person is asked only if it is how a study reads its columns that singles someone out.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from typing import Literal, NamedTuple, Protocol, runtime_checkable
+
+import numpy as np
+
+from fedeffect.disclosure.decisions import DECISION_COST, always_enough
+from fedeffect.messages.protocol import Limits
+from fedeffect.site.access.exposure import Exposure, Exposures, Reading
+from fedeffect.site.access.groups import Asked
+from fedeffect.site.access.influence import Column
+from fedeffect.site.access.patient_sets import PatientSets
+from fedeffect.site.access.policy import Policy
+from fedeffect.study.model import Question
+from fedeffect.study.table import Table
+
+NOISES = {1: 0.03, 2: 0.05, 4: 0.08, 8: 0.1, 16: 1.0}
+"""The multiples of the noise's variance that a site may ask for. At each, a study may take this share of
+what a patient has left. journal/budget-for-small-hospitals.md has the trials."""
+
+SITS_OUT = (
+    "The site sat out to protect a patient. The cohorts or subgroups of recent studies differ there by so "
+    "few patients that this one would single somebody out."
+)
+
+# These are judgements.
+_POOLED = 2  # the budgets that all analysts have together
+_FREE = 0.3  # the share of those that is spent with no more noise
+_USABLE = 0.9  # and that at which a site sits out, before any chance finding in the values would ask a person
+_NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
+
+Looks = dict[tuple[str | None, str], tuple[set[str], float]]
+"""By analyst, or None for all, and column: the entries at the last look, and their exposure."""
+
+
+class Verdict(NamedTuple):
+    action: Literal["answer", "sit out", "ask"]
+    noise: int = 1
+
+
+class Entry(NamedTuple):
+    key: str
+    analyst: str
+    asked: Asked
+
+
+@runtime_checkable
+class Cohorts(Protocol):
+    """A table that was compiled for one study. Earlier ones had other tables, with other names."""
+
+    version: str
+
+    def column(self, name: str) -> Column: ...
+
+    def linking(self, questions: Sequence[Question]) -> Callable[[str], Iterator[tuple[int, Column]]]: ...
+
+    def close_calls(self, question: Question, counts: range) -> list[frozenset[Hashable]]: ...
+
+
+class _Limit(NamedTuple):
+    """One column's exposure, beside one limit."""
+
+    exposure: Exposure
+    most: float
+    is_pooled: bool
+    no_rise: float
+    """A study that adds nothing is not stopped for others', or they could stop its analyst."""
+
+    def is_spared(self, noise: int) -> bool:
+        """Whether the study takes no more than its share of what any patient has left."""
+        free = _FREE * self.most
+        for regression in (self.exposure.by_design, self.exposure.not_aimed):
+            before, after = (regression.above(free, share) for share in (0, 1 / noise))
+            room = np.maximum(NOISES[noise] * (_USABLE * self.most - before), self.no_rise / noise)
+            if np.any(after > np.maximum(before + room, free)):
+                return False
+        return True
+
+    def is_passed(self, noise: int, *, by_design: bool) -> bool:
+        most = self.most * (_USABLE if by_design and self.is_pooled else 1)
+        regression = self.exposure.by_design if by_design else self.exposure.of_all
+        before, after = (regression.above(most, share) for share in (0, 1 / noise))
+        return bool(np.any(after > np.maximum(before + self.no_rise / noise, most)))
+
+    def is_passed_by_values(self, noise: int) -> bool:
+        after = self.exposure.by_values(1 / noise)
+        return after > self.most and not (
+            self.is_pooled and after <= self.exposure.by_values(0) + self.no_rise / noise
+        )
+
+
+def judge(
+    new: Entry,
+    recent: list[Entry],
+    table: Table | Cohorts,
+    policy: Policy,
+    sets: PatientSets,
+    looks: Looks,
+    noises: Sequence[int],
+) -> Verdict:
+    """The new entry's cost is that with no more noise."""
+    if isinstance(table, Cohorts) and _counts_a_concept(new, recent, table, policy):
+        return Verdict("ask")
+    near = [*_near_limits(new, recent, table, policy, sets, looks)]
+    pooled = [each for each in near if each.is_pooled]
+    noise = next((n for n in noises[:-1] if all(each.is_spared(n) for each in pooled)), noises[-1])
+    if any(each.is_passed(noise, by_design=True) for each in near):
+        return Verdict("sit out")
+    if any(each.is_passed(noise, by_design=False) or each.is_passed_by_values(noise) for each in near):
+        return Verdict("ask")
+    return Verdict("answer", noise)
+
+
+def _near_limits(
+    new: Entry, recent: list[Entry], table: Table | Cohorts, policy: Policy, sets: PatientSets, looks: Looks
+) -> Iterator[_Limit]:
+    exposures, budget = Exposures(sets, policy.release.min_cell), policy.approval.budget
+    linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
+    for name, cost in sorted(new.asked.columns.items()):
+        column = table.column(name) if isinstance(table, Cohorts) else Column(table, name)
+        theirs = linked(name) if linked else ((at, column) for at in range(len(recent)))
+        pooled = [(recent[at], its) for at, its in theirs if its.name in recent[at].asked.columns]
+        own = [each for each in pooled if each[0].analyst == new.analyst]
+        scopes = [
+            (new.analyst, own, budget, budget),
+            (None, pooled, _POOLED * budget, _FREE * _POOLED * budget),
+        ]
+        for whose, past, most, near in scopes[: 1 + (len(pooled) > len(own))]:
+            seen, found = looks.get((whose, name), (set(), 0.0))
+            # Exposure is at most the sum of the costs, so nothing is read until that comes near the limit.
+            since = sum(each.asked.columns[its.name] for each, its in past if each.key not in seen)
+            if found + cost + since <= near:
+                continue
+            readings = [Reading(each.asked, its) for each, its in past]
+            exposure = exposures.of(Reading(new.asked, column), readings, extrapolates=whose is not None)
+            looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
+            if found > near:
+                yield _Limit(exposure, most, whose is None, budget * (_NO_OWN_RISE if whose else _NO_RISE))
+
+
+def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:
+    """Whether too many overlapping concept sets would have been said to have enough patients, or not.
+
+    Each has a threshold of its own, so the share that pass gives their count. A set that a further study
+    names again is ordinary work, and tells less than that study's Table 1.
+    """
+    release = policy.release
+    counts = range(release.min_cell - 1, always_enough(Limits(min_cell=release.min_cell, mu=release.mu)) + 1)
+    if not (sets := Counter(table.close_calls(new.asked.question, counts))):
+        return False
+    own, pooled = sets.copy(), sets.copy()
+    for each in recent:
+        pooled |= (its := Counter(table.close_calls(each.asked.question, counts)))
+        if each.analyst == new.analyst:
+            own |= its
+    most = max(policy.approval.budget / (DECISION_COST * release.mu**2), 1)
+    return any(
+        sum(copies for each, copies in told.items() if not each.isdisjoint(concepts)) > limit
+        for concepts in sets
+        for told, limit in ((own, most), (pooled, _POOLED * most))
+    )
