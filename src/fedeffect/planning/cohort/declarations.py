@@ -11,6 +11,7 @@ from fedeffect.dictionary.declarations import Declarations
 from fedeffect.dictionary.guesses import Guess, ListedGuess
 from fedeffect.dictionary.lines import add, dotted, line
 from fedeffect.dictionary.model import Dictionary, Entry, SiteNote
+from fedeffect.messages.cohort.description import Kind
 from fedeffect.messages.cohort.guesses import Doubt, doubts, guess
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.check import Catalog, unregistered_words
@@ -99,15 +100,16 @@ class _Uses:
     def reads_blanks(self, column: str) -> bool:
         return bool(self.roles[column] - _ADJUSTED or column in self._computed)
 
-    def rests_on(self, column: str, doubt: Doubt) -> bool:
-        match doubt:
-            case "lacking":
-                return "covariate" in self.roles[column]
-            case "blanks":
-                return self.reads_blanks(column) and column not in self.tested_for_blanks | self._may_be_blank
-            case "constant":
-                return "cohort" in self.roles[column]
-        return column in self.scaled
+    def doubts(self, column: str) -> set[Doubt]:
+        """Those that would bear on the study."""
+        is_unexplained = column not in self.tested_for_blanks and column not in self._may_be_blank
+        bearing: dict[Doubt, bool] = {
+            "lacking": "covariate" in self.roles[column],
+            "blanks": self.reads_blanks(column) and is_unexplained,
+            "constant": "cohort" in self.roles[column],
+            "unit": column in self.scaled,
+        }
+        return {doubt for doubt, bears in bearing.items() if bears}
 
 
 def listed_guesses(
@@ -129,11 +131,11 @@ def listed_guesses(
     if not question.is_omop:
         found |= _of_words(question, entries, catalog)
         for column in study.roles:
-            is_temporal = any(offer.kind in TEMPORAL for offer in catalog.get(column, ()))
-            for doubt, names in _of_column(column, entries.entry(column), sites, declared):
-                is_moot = doubt == "unit" and (is_temporal or len(sites.sites) == 1)
-                if study.rests_on(column, doubt) and not is_moot:
-                    found[guess(column, doubt)] = names
+            wanted = study.doubts(column)
+            if len(sites.sites) == 1 or any(offer.kind in TEMPORAL for offer in catalog.get(column, ())):
+                wanted.discard("unit")
+            for doubt, names in _of_column(column, wanted, entries.entry(column), sites, declared):
+                found[guess(column, doubt)] = names
     return tuple(
         ListedGuess(**structs.asdict(each), sites=tuple(sorted(names[:MOST_NAMED])), site_count=len(names))
         for each, names in [*found.items()][:MOST_LISTED]
@@ -141,16 +143,24 @@ def listed_guesses(
 
 
 def _of_column(
-    column: str, entry: Entry, sites: RegisteredSites, declared: Mapping[str, Declarations]
+    column: str,
+    wanted: set[Doubt],
+    entry: Entry,
+    sites: RegisteredSites,
+    declared: Mapping[str, Declarations],
 ) -> Iterable[tuple[Doubt, list[str]]]:
     described, found = sites.descriptions(column), defaultdict[Doubt, list[str]](list)
+    is_only_adjusted = wanted <= {"lacking"}
     for name, site in sites.sites.items():
-        is_absent = site.columns is not None and column not in site.columns
-        if entry.is_lacking_at(name) or not (is_absent or name in described):
+        own = described.get(name)
+        if own and is_only_adjusted and own.kind != Kind.BLANK:  # as nearly always, so it is kept quick
             continue
-        for doubt in doubts(described.get(name), declared.get(name, _NOTHING).of(column)):
+        is_absent = site.columns is not None and column not in site.columns
+        if entry.is_lacking_at(name) or not (own or is_absent):
+            continue
+        for doubt in doubts(own, declared.get(name, _NOTHING).of(column)):
             is_settled = entry.blank_for(name) if doubt == "blanks" else entry.is_checked_at(name)
-            if not is_settled:
+            if doubt in wanted and not is_settled:
                 found[doubt].append(name)
     return found.items()
 
