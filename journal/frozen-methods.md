@@ -51,3 +51,20 @@ a constant, and release 0.5.0 fails them too.
 A greedy choice by new branches gave 45 more stored bundles, of 1.3 MB, and one of 204 sites was made with the release. Without that last, audits of the stored bundles take 673 of the 730 branches
 in the combiner's modules that they enter, where they took 494 of 698. **So not every branch is reached.** Most of the other 57 raise an error, serve only `predict` or a report, or guard against a part that stayed closed.
 Predictions are pinned as 0.5.0 gives them, except for five bundles for which the fixture's profiles or sites are refused.
+
+## Method 6, and a package of their own
+
+The old methods now live in `fedeffect_frozen`, beside `fedeffect` in the same wheel, so that a search of the live code no longer finds three copies of everything.
+
+| Way to keep a shared file once | Why not |
+|---|---|
+| Method 6 imports method 5's module | A file with the same text can still import a neighbour that changed, and would then compute with the old one |
+| Links, or copies made when the wheel is built | Wheels hold no links, and an editable install has no build step |
+| An import hook that reads a table of hashes | It is home-made machinery under code that must never change |
+| **Each method's `__path__` ends with the one before, with relative imports and namespace folders** | Chosen. One file is loaded once for each method, against that method's neighbours |
+
+Files count as the same if their syntax trees are, without docstrings. Method 5 needs 152 modules and keeps 136. Method 6 keeps 76, or 548 kB.
+
+We ran the tests of 0.6.0 with a hook that wrote up to three bundles a test, and audited the 2,017 under 150 kB with the frozen code. Two failed, and release 0.6.0 fails those too.
+A greedy choice by new branches a byte gave 40 more stored bundles, of 0.8 MB. The stored ones now take 8,591 of the 8,670 steps between lines that all 2,017 take, where they took 6,829.
+Predictions are pinned as 0.6.0 gives them, except for five bundles whose studies refuse the fixture's profiles.
