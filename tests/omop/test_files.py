@@ -9,10 +9,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.data.omop import fields
+from fedeffect.data.omop.cdm import EVENTS
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Access, Allowance, Unusable
+from fedeffect.data.omop.opening import opened
 from fedeffect.data.sources.site_folder import find_sources
-from fedeffect.data.sources.source import TableError
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.support import checkpoints
 from tests.omop import records as cdm
 from tests.omop.records import Database, compiled
@@ -203,3 +205,24 @@ def test_tables_that_change_while_they_are_loaded_make_no_cohort(tmp_path, datab
     monkeypatch.setattr(fields, "typed", replaced)
     with pytest.raises(TableError, match="changed while they were read"):
         compiled(database, tmp_path)
+
+
+def stored_measurements(tmp_path, database, rows, **settings):
+    folder = database.write(tmp_path / "cdm", as_csv=True)
+    header = "person_id;measurement_concept_id;measurement_date;value_as_number"
+    (folder / "measurement.csv").write_text("\n".join([header, *rows]))
+    with opened(Source(path=str(folder), **settings), Allowance(), tmp_path / "spill") as (running, tables):
+        return running.rows(f"SELECT concept, value FROM {tables.read(EVENTS['measurement'])} ORDER BY ALL")
+
+
+def test_points_that_may_mark_thousands_need_the_decimal_mark(tmp_path, database):
+    rows = ["1;30;2000-01-01;850", "2;30;2000-01-01;1.250"]
+    with pytest.raises(TableError, match=r"measurement\.csv, .* Set `decimal`"):
+        stored_measurements(tmp_path, database, rows)
+    assert stored_measurements(tmp_path, database, rows, decimal=",") == [(30, 850), (30, 1250)]
+    assert stored_measurements(tmp_path, database, [*rows, "3;30;2000-01-01;0.5"])[1] == (30, 1.25)
+
+
+def test_an_empty_row_is_no_record_and_a_blank_concept_is_unmapped(tmp_path, database):
+    rows = ["1;30;2000-01-01;", ";;;", "2;;2000-01-01;7"]
+    assert stored_measurements(tmp_path, database, rows) == [(0, 7), (30, None)]

@@ -33,9 +33,9 @@ def test_a_measurement_with_a_limit_of_detection_is_no_set_of_bands(tmp_path, ce
 
 
 @pytest.mark.parametrize("separator", ";\t|")
-@pytest.mark.parametrize("other", [["1,05", "0,9"], ["1", "0"]])
-def test_a_point_that_may_mark_thousands_needs_the_decimal_mark(tmp_path, separator, other):
-    columns = {"cost": ["850", "1.250"], "other": other}
+@pytest.mark.parametrize("others", [{"a": ["1", "0"]}, {"a": ["1,05", "0,9"], "b": ["0.5", "1"]}])
+def test_a_point_that_may_mark_thousands_needs_the_decimal_mark(tmp_path, separator, others):
+    columns = {"cost": ["850", "1.250"], **others}
     with pytest.raises(ColumnMismatch, match=r"'cost'.*`decimal`"):
         read(tmp_path, separator, **columns)
     assert sorted(read(tmp_path, separator, {"decimal": ","}, **columns)) == [850, 1250]
@@ -54,3 +54,16 @@ def test_the_other_mark_separates_thousands_and_nothing_else(tmp_path, mark, cel
     assert sorted(read(tmp_path, ";", {"decimal": mark}, cost=cells, died=["1", "0"])) == [1250.5, 2e6]
     with pytest.raises(ColumnMismatch, match="'cost'"):
         read(tmp_path, ";", {"decimal": mark}, cost=[cells[0][:4], "850"], died=["1", "0"])
+
+
+@pytest.mark.parametrize(
+    ("separator", "cost", "other", "mark"),
+    [
+        (";", "1.250", "1,05", ","),
+        (";", "1.250,0", "1", ","),
+        ("\t", "1,250", "0.5", "."),
+        (",", '"1,250"', "1", "."),
+    ],
+)
+def test_the_one_mark_that_fits_a_file_is_drafted(tmp_path, separator, cost, other, mark):
+    assert sorted(read(tmp_path, separator, cost=["850", cost], other=["1", other])) == [850, 1250]

@@ -17,7 +17,6 @@ from fedeffect.data.sources.site_folder import find_sources
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site.tables import ingest, ordering, permutation, snapshots, spill
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.table import Labels, read_columns, spans
@@ -155,10 +154,9 @@ def test_a_hospital_maps_its_own_names_codes_and_units(tmp_path, clean):
     assert snapshot_of(write_parquet(tmp_path / "t.parquet", theirs), **settings).version == clean.version
 
 
-def test_decimal_commas_get_a_message_and_then_work(tmp_path, clean):
+def test_decimal_commas_are_read_whether_they_are_drafted_or_declared(tmp_path, clean):
     (tmp_path / "t.csv").write_text(csv_text(";").replace(".", ","))
-    with pytest.raises(ColumnMismatch, match=r"'creatinine'.*`decimal"):
-        snapshot_of(tmp_path / "t.csv").read("creatinine", 0, 1)
+    assert snapshot_of(tmp_path / "t.csv").version == clean.version
     assert snapshot_of(tmp_path / "t.csv", decimal=",").version == clean.version
 
 

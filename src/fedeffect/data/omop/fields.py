@@ -94,6 +94,8 @@ def typed(
                 continue
             fault = fault_of(table, name, error)
             raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
+    if "concept" in columns and not table.is_vocabulary:  # so that its source concept can still place it
+        columns["concept"] = columns["concept"].fill_null(0)
     return pa.table(columns)
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from fedeffect.data.omop import cdm, fields, folder
 from fedeffect.data.sources import delimited, folders
@@ -43,6 +44,7 @@ class FileReader:
         keys = folders.partition((place or path).relative_to(self._root))
         self._keys = {fold(key): value for key, value in keys.items() if fold(key) in self._wanted}
         self._spelling = fields.Spelling.of(source)
+        self.may_have_decimal_commas = False
 
     def finish(self) -> None:
         pass
@@ -78,9 +80,11 @@ class FileReader:
         )
         if is_bare := self.table.is_vocabulary and delimited.begins_bare(self.path):
             source = Source(separator="\t")
-        return delimited.read_cells(
+        for batch in delimited.read_cells(
             self.path, source, False, self._wanted, is_bare=is_bare, is_all_read=False
-        )
+        ):
+            self.may_have_decimal_commas |= delimited.may_have_decimal_commas(batch)
+            yield _without_empty_rows(batch)
 
     def _parquet(self) -> Iterator[Any]:
         """Spark's INT96 states no zone, but is in UTC."""
@@ -94,3 +98,12 @@ class FileReader:
             yield pa.RecordBatch.from_pylist([], schema)
             for batch in parquet_batches(file, self.path, _BATCH_ROWS, schema.names):
                 yield batch.cast(schema) if in_utc else batch
+
+
+def _without_empty_rows(batch: Any) -> Any:
+    """The first column usually shows that there are none."""
+    is_empty = pa.repeat(True, len(batch))
+    for cells in batch.columns:
+        if not (is_empty := pc.and_(is_empty, pc.equal(pc.binary_length(cells), 0))).true_count:
+            return batch
+    return batch.filter(pc.invert(is_empty))

@@ -20,8 +20,10 @@ from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.store import INDEX, Fault, Index, Store, StoredFile, checksum
 from fedeffect.data.omop.tables import Tables
+from fedeffect.data.sources.cells import NO_DECIMAL_MARK, decimal_marks
 from fedeffect.data.sources.parts import Part
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import Source, TableError, Unreadable
+from fedeffect.data.sources.texts import as_text
 from fedeffect.data.sources.zone_evidence import Tally
 from fedeffect.exact.message import sha256
 from fedeffect.support import checked, checkpoints
@@ -37,6 +39,10 @@ class Reader(Protocol):
     @property
     def where(self) -> str:
         """Names it in a message."""
+
+    @property
+    def may_have_decimal_commas(self) -> bool:
+        """As in `delimited`, once it has been read."""
 
     def batches(self) -> Iterator[dict[str, Any]]:
         """At least one, with the columns that the table wants, as they are stored. Raises TableError."""
@@ -55,6 +61,8 @@ class _Copy:
     columns: tuple[str, ...] = ()
     rows: int = 0
     tallies: dict[str, Tally] = field(default_factory=dict)
+    marks: set[str] | None = None
+    """As `cells.decimal_marks`, where the mark is in question."""
 
     def write(self, spelling: fields.Spelling, readings: fields.Readings) -> None:
         table, where, batches = self.reader.table, self.reader.where, self.reader.batches()
@@ -67,8 +75,16 @@ class _Copy:
                 rows = fields.typed(table, batch, spelling, readings, where)
                 for column in self.tallies.keys() & batch.keys():
                     clocks.count(self.tallies[column], batch[column], spelling)
+                if self.reader.may_have_decimal_commas and not spelling.decimal:
+                    self._note_marks(batch)
                 writer.write_table(rows)
                 self.rows += len(rows)
+
+    def _note_marks(self, batch: Mapping[str, Any]) -> None:
+        numbers = (each.column for each in self.reader.table.fields.values() if each.kind == "number")
+        for column in batch.keys() & numbers if self.marks != {"."} else ():
+            if marks := decimal_marks(as_text(batch[column].unique())):
+                self.marks = marks & (self.marks or marks)
 
     def stored(self) -> StoredFile:
         return StoredFile(self.path.name, self.columns, self.rows, checksum(self.path))
@@ -140,6 +156,11 @@ def _write(
 
     for found in each(write, copies):
         faults.update(found | faults)
+    if not any(copy.marks == {"."} for copy in copies):
+        for reader in (copy.reader for copy in copies if copy.marks):
+            fault = f"table {reader.table.name} {NO_DECIMAL_MARK}."
+            error = Unreadable(f"In {reader.where}, the {fault}", reason=f"The site's {fault}")
+            faults.setdefault(reader.table.name, Fault.of(error))
     everywhere = [tally for copy in copies for tally in copy.tallies.values()]
     for name, own in _by_table(copies).items():
         if name in faults:

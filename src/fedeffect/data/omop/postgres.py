@@ -63,6 +63,7 @@ class TableReader:
     table: cdm.CdmTable
     where: str
     columns: dict[str, _Column] = field(default_factory=dict)
+    may_have_decimal_commas: bool = False
     _checksum: str | None = None
     _unread: Iterable[object] = ()
 

@@ -15,7 +15,9 @@ from fedeffect.data.sources.texts import as_text, count_rounded, without_zero_de
 from fedeffect.study.table import fold
 
 UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
+NO_DECIMAL_MARK = 'has numbers whose points may mark decimals or thousands. Set `decimal` to "." or ","'
 _GROUPED = r"^[-+]?[1-9]\d?\d?([{}]\d\d\d)+"
+_MARKED, _PLAIN = r"^[-+]?\d*[.,][\d.,]*\d$", r"^[-+]?\d*\.?\d+$"
 MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
 
 
@@ -54,9 +56,13 @@ def with_points(texts: Any, decimal: str | None) -> Any:
     return pc.replace_substring(texts, decimal, ".")
 
 
-def may_be_thousands(texts: Any, mark: str) -> Any:
-    """Marks the cells such as 1.250, which are a number with either decimal mark."""
-    return pc.match_substring_regex(texts, f"{_GROUPED.format(mark)}$")
+def decimal_marks(texts: Any) -> set[str] | None:
+    """Those with which all of the numerals are numbers. Both fit 1.250. None if no numeral has a mark."""
+    if not len(marked := texts.filter(pc.match_substring_regex(texts, _MARKED))):
+        return None
+    return {
+        mark for mark in ".," if not pc.match_substring_regex(with_points(marked, mark), _PLAIN).false_count
+    }
 
 
 def as_ids(cells: Any) -> Any:

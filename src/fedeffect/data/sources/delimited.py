@@ -19,8 +19,7 @@ from fedeffect.data.sources.files import check_tail
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.study.table import fold
 
-SEPARATOR = b"separator"
-"""The key under which the schema of a file's first batch names it."""
+_SEPARATOR = b"separator"  # the key under which the schema of a file's first batch names it
 _SEPARATORS = ",;\t|"
 _MOST_ZEROS = 4096  # at the file's end: a fixed-width export may pad its last cell with them
 _LONGEST_CELL = 1 << 30
@@ -95,7 +94,7 @@ def read_cells(
             )
 
     empty = [pa.array([], pa.string())] * len(header)
-    yield pa.record_batch(empty, names=header, metadata={SEPARATOR: separator})
+    yield pa.record_batch(empty, names=header, metadata={_SEPARATOR: separator})
     if len(lines) == skipped == 1:
         return
     rows, totals, ends_in_total, has_line_breaks = skipped, 0, False, False
@@ -122,6 +121,11 @@ def read_cells(
         check_quotes()
     if ends_in_total and totals <= max(_MOST_TOTALS * rows, 1):
         raise Unreadable(f"The last row of {path} is a total, not a patient. Remove it.")
+
+
+def may_have_decimal_commas(batch: Any) -> bool:
+    """Whether it begins a text file whose cells are not separated by commas."""
+    return bool((batch.schema.metadata or {}).get(_SEPARATOR, b",") != b",")
 
 
 def begins_bare(path: Path) -> bool:

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes
-from fedeffect.data.sources.cells import as_numbers, may_be_thousands, with_points
+from fedeffect.data.sources.cells import as_numbers, decimal_marks, with_points
 
 _NUMBER = r"^([-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?|[-+]?inf(inity)?|true|false)$"
 _FORMATTED_NUMBER = r"^[-+\x{2212}(<>=$€£' ]*\d[\d.,' \x{a0}\x{202f}]*[-)%$€£ ]*$"
@@ -57,9 +57,8 @@ class TypeTally:
     dates: int = 0
     unread_dates: bool = False
     coded: bool = False
-    has_points: bool = False
-    has_decimal_points: bool = False
-    """Whether some point cannot be a separator of thousands, as in 1.25 or 0.125."""
+    marks: set[str] | None = None
+    """As `decimal_marks`, if none is declared. It stops at the first cells that only a point fits."""
     distinct_numbers: set[str] = field(default_factory=set)
     distinct_quantities: set[str] = field(default_factory=set)
     distinct_words: set[str] = field(default_factory=set)
@@ -69,6 +68,11 @@ class TypeTally:
 
     def add(self, cells: Any, counts: NDArray[np.intp]) -> Any:
         """Each cell stands for `counts` rows. Gives them as numbers, dates or times, or None for text."""
+        if (
+            not (self.decimal or self.typed or self.marks == {"."})
+            and (marks := decimal_marks(cells)) is not None
+        ):
+            self.marks = marks if self.marks is None else self.marks & marks
         try:
             as_numbers(cells[:8], self.decimal)  # a failed cast is slow, so fail early
             read, plain = as_numbers(cells, self.decimal), cells.is_valid()
@@ -114,10 +118,6 @@ class TypeTally:
     def _note_numerals(self, numerals: Any) -> None:
         if not self.scaled and pc.starts_with(numerals, "0").true_count:
             self.coded |= _any(numerals, _PADDED)
-        if not (self.decimal or self.has_decimal_points):
-            pointed = numerals.filter(pc.match_substring(numerals, "."))
-            self.has_points |= bool(len(pointed))
-            self.has_decimal_points = bool(may_be_thousands(pointed, ".").false_count)
         if self.typed:  # whole numbers may be codes, but fractions are a measurement
             numerals = numerals.filter(pc.match_substring(numerals, self.decimal or "."))
         _note_some(self.distinct_numbers, numerals)

@@ -10,10 +10,11 @@ from typing import Any, TypeVar
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes, identifier_names, zone_evidence, zones
-from fedeffect.data.sources.cells import UNREADABLE, is_string
+from fedeffect.data.sources.cells import NO_DECIMAL_MARK, UNREADABLE, is_string
 from fedeffect.data.sources.inference import TypeTally
 from fedeffect.data.sources.readers import RowRange, is_number, read_parts
 from fedeffect.data.sources.source import Source, TableError, Unreadable
@@ -32,7 +33,6 @@ AS_IDENTIFIER = "\0"
 may, it is also read as ordinary values, under its plain name."""
 
 _CODE = r"-?\d+(\.\d+)?(e[-+]?\d{1,2})?"
-_NO_DECIMAL_MARK = 'has numbers whose points may mark decimals or thousands. Set `decimal` to "." or ","'
 _NEAR = 0.8  # a judgement: a misspelling, and no chance likeness
 
 T = TypeVar("T")
@@ -65,6 +65,7 @@ class MappedSource:
         self._tallies: dict[str, TypeTally] = {}
         self._converted: set[str] = set()
         self._may_have_decimal_commas = False
+        self._decimal_guesses: dict[str, str] = {}
         self._untyped: set[str] = set()
         self._times = {fold(name): held for name, held in source.times.items()}
         self._clocks: dict[str, zone_evidence.Tally] = {}
@@ -85,9 +86,12 @@ class MappedSource:
         So it is if the table's instants turn out to be on several clocks, or to be dates.
         """
         result = consume(self._parts(keep_blank_rows))
+        if mark := self._draft_decimal_mark():
+            self._source = replace(self._source, decimal=mark)
+            self.problems, self._clocks, self._converted = {}, {}, set()
+            result = consume(self._parts(keep_blank_rows))
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
         worded = {name for name, tally in self._tallies.items() if tally.is_text}
-        self.problems = dict.fromkeys(self._of_unknown_decimal_mark(), _NO_DECIMAL_MARK) | self.problems
         clocks = {name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)}
         self._findings = {name: zone_evidence.weigh(each) for name, each in clocks.items()}
         readings = {name: each.reading for name, each in self._findings.items()}
@@ -98,13 +102,27 @@ class MappedSource:
             return consume(self._parts(keep_blank_rows))
         return result
 
-    def _of_unknown_decimal_mark(self) -> list[str]:
-        """The columns of numbers such as 1.250, if no number in the file shows what its points mean."""
-        numbers = {name: tally for name, tally in self._tallies.items() if not tally.is_text}
-        is_clear = not self._may_have_decimal_commas or any(
-            each.has_decimal_points for each in numbers.values()
-        )
-        return [] if is_clear else [name for name, tally in numbers.items() if tally.has_points]
+    def _draft_decimal_mark(self) -> str | None:
+        """A file has one. Gives the one that its numbers show, if reading them with a point has failed.
+
+        If they show none, a column that either would fit is set aside.
+        """
+        marked = {name: each for name, each in self._tallies.items() if each.marks and not each.words}
+        fitting = {".", ","}.intersection(*(each.marks or () for each in marked.values()))
+        if not self._may_have_decimal_commas and len(fitting) != 1:
+            fitting = {"."}
+        read = {name for name, each in marked.items() if not each.is_text}
+        if len(fitting) != 1:
+            self.problems |= {name: NO_DECIMAL_MARK for name in read if marked[name].marks != {"."}}
+            return None
+        [mark] = fitting
+        moved = [
+            name
+            for name, each in marked.items()
+            if mark in (each.marks or ()) and (mark == "," or each.formatted)
+        ]
+        self._decimal_guesses = dict.fromkeys(moved, mark)
+        return mark if moved else None
 
     def origins(self) -> dict[str, Origin]:
         """Once the table has been read."""

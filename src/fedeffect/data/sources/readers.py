@@ -51,7 +51,7 @@ class RowRange(Protocol):
 
     @property
     def may_have_decimal_commas(self) -> bool:
-        """Whether it begins a text file whose cells are not separated by commas."""
+        """As in `delimited`."""
 
     def column(self, position: int) -> Iterator[Any]:
         """One column, in consecutive pieces. Each of several threads may read one."""
@@ -124,9 +124,7 @@ class _Batches:
         self._batches = batches
         self.names: list[str] = batches[0].schema.names
         self.untyped = set() if typed else set(self.names)
-        self.may_have_decimal_commas = (batches[0].schema.metadata or {}).get(
-            delimited.SEPARATOR, b","
-        ) != b","
+        self.may_have_decimal_commas = delimited.may_have_decimal_commas(batches[0])
 
     def column(self, position: int) -> Iterator[Any]:
         for _, alike in itertools.groupby(
