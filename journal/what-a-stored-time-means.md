@@ -42,3 +42,16 @@ such dates, at a hospital with no summer time, is asked if the hour would change
 - A few percent of plain dates among times that are rounded to the hour look like chance, and are read as instants.
 - Without `time_zone`, a time in UTC that is compared only with a fixed date stays in UTC.
 - The code is longer than what it replaced, and a PostgreSQL column of dates that is not of type `date` costs one more scan.
+
+## The evidence drafts, and the hospital declares
+
+**Problem.** In 0.6.0 the evidence had the last word. Doses at 21:00 in Los Angeles, saved in UTC, are the very cells of New York's midnights, and were read as the next day's dates in silence (W66).
+
+**Choice.** Every reading that the evidence picks, and that changes a value, is now a [guess](declarations.md). `site check` drafts its line, and results list it until the hospital declares it. `zone_guesses.py` words them.
+A doubt that would change a study is still refused. The expected failure of W66, which asked for a refusal, gave way to `test_one_hour_that_is_another_zone_s_midnight_is_listed_until_it_is_declared`.
+
+The plan was to delete the evidence too. I tried two ways.
+
+- *One zone for the whole source, taken only from a column of which 99.5% are its midnights* ([the patch](paths/one_zone_for_the_source.patch)). It added 79 lines and removed 83. Four of the 199 tests of clocks that I ran began to fail: two gave another cohort, and two refused sound tables.
+  It also left a new hole, since Sydney's midnights with 1% of true times fit no zone, and fall on the day before. Each repair brought back a rule that I had taken out.
+- *No evidence: a column in UTC needs `time_zone`.* It removes about 70 lines and W66's cause. But `run` must go on with a draft, and the only draft left is UTC, which moves every one of Berlin's dates back a day. Refusing would stop tables that the manual of 0.6.0 says are read. Not built.

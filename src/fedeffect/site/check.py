@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -51,7 +52,7 @@ def check_table(path: Path) -> list[Finding]:
             if is_omop(source):
                 from fedeffect.site.omop.check import check_omop  # which loads DuckDB
 
-                return [*warnings, *check_omop(source, policy, scratch)]
+                return [*warnings, *check_omop(source, policy, scratch, partial(_drafted, home))]
             table = Snapshots(scratch, source, threads(policy.resources)).current()
             guesses = [*loading_guesses(table, source), *column_guesses(table, source, policy)]
             notes = (Finding("note", None, note) for note in table.notes)
@@ -70,9 +71,8 @@ def _drafted(home: SiteHome, guesses: Sequence[Guess]) -> Iterator[Finding]:
         return
     if draft:
         advice = f"Correct {draft}, and rename it to {FILE_NAME}. Until then, results list these as guesses."
-        yield Finding(
-            "note", None, f"Two readings fit the data in {len(guesses):,} of its settings. {advice}"
-        )
+        settings = len({each.setting for each in guesses})
+        yield Finding("note", None, f"Two readings fit the data in {settings:,} of its settings. {advice}")
 
 
 def findings(table: Snapshot, policy: Policy) -> Iterator[Finding]:

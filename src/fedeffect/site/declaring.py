@@ -40,6 +40,7 @@ _CHOICES = {
     "blank": '"unknown"; "zero" if it means no or 0; "none" if there was nothing to record, as for no death',
     "values": '"checked" if they are true; "never measured"; "left out" if doctors here know them',
     "unit": 'its unit after any `scale`, such as "mg/dL"',
+    "time_zone": 'the hospital\'s own, such as "Europe/Berlin" or "UTC"',
     "row": '"patient". If a column does identify patients, write `identifier = "its name"` instead',
 }
 
@@ -83,7 +84,11 @@ def write_draft(home: Path, guesses: Sequence[Guess]) -> Path | None:
         (home / DRAFT_NAME).unlink(missing_ok=True)
         return None
     parts = [_PREFACE, "".join(f"{assignment(*each)}\n" for each in _settings(declared_in(home)))]
-    for each in guesses:
+    settings: dict[str, Guess] = {}
+    for each in guesses:  # several columns may rest on one setting
+        if not (known := settings.get(each.setting)) or (each.value and not known.value):
+            settings[each.setting] = each
+    for each in settings.values():
         choices = _CHOICES.get(each.setting.rpartition(".")[2])
         comment = " ".join([*each.sentence.split(), *([f"Write {choices}."] if choices else [])])
         parts.append(f"# {comment}\n{'' if each.value else '# '}{each.line}\n")

@@ -140,15 +140,6 @@ def test_a_usual_hour_that_is_midnight_in_utc_is_asked_about(tmp_path):
     vetted(saved(tmp_path, columns, time_zone="Asia/Tokyo", times={"dosed": "instants"}), **study)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="bedtime_dose_taken_for_far_midnight: New York's dates"
-)
-def test_one_hour_that_is_a_neighbouring_zone_s_midnight_is_asked_about(tmp_path):
-    dosed = local(DAYS + pd.Timedelta(hours=21), "America/Los_Angeles").tz_convert("UTC")
-    with pytest.raises(NotEstimable, match="`time_zone`"):
-        vetted(saved(tmp_path, {"came": DAYS.date, "dosed": dosed}), cohort="dosed - came >= 1")
-
-
 def test_a_morning_round_at_midnight_in_utc_is_asked_about_beside_true_times(tmp_path):
     dosed = local(DAYS, "UTC")
     columns = {

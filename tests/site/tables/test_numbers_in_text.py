@@ -6,6 +6,7 @@ The cases are three_bands_refused and thousands_points_read_as_decimals.
 import pytest
 
 from fedeffect.study.conditions import ColumnMismatch
+from tests.site.tables.test_guessed_clocks import guessed
 from tests.site.tables.test_snapshots import snapshot_of
 
 
@@ -67,3 +68,5 @@ def test_the_other_mark_separates_thousands_and_nothing_else(tmp_path, mark, cel
 )
 def test_the_one_mark_that_fits_a_file_is_drafted(tmp_path, separator, cost, other, mark):
     assert sorted(read(tmp_path, separator, cost=["850", cost], other=["1", other])) == [850, 1250]
+    assert ("decimal", mark, "cost") in guessed(snapshot_of(tmp_path / "t.csv", separator=separator))
+    assert not guessed(snapshot_of(tmp_path / "t.csv", separator=separator, decimal=mark))

@@ -12,6 +12,7 @@ from fedeffect.data.omop.fields import Readings, Spelling
 from fedeffect.data.sources import cells, zones
 from fedeffect.data.sources.source import Unreadable
 from fedeffect.data.sources.zone_evidence import Finding, Tally, weigh
+from fedeffect.data.sources.zone_guesses import Weighed
 from fedeffect.dictionary.origins import question_of_clock
 from fedeffect.study.table import USUAL_BLANKS
 
@@ -43,27 +44,30 @@ def readings(
     parts: Sequence[Mapping[str, Tally]],
     everywhere: Iterable[Tally],
     where: object,
-) -> list[Readings]:
-    """For each part of a table. One that cannot tell by itself, as a day's file cannot, goes by the rest."""
+) -> tuple[list[Readings], list[Weighed]]:
+    """For each part of a table, with what was weighed. A part that cannot tell by itself goes by the rest."""
 
     def known_zones() -> Iterator[str]:
         for tally in everywhere:
             yield from weigh(tally).reading.date_zones
 
     found: list[Readings] = [{} for _ in parts]
+    weighed: list[Weighed] = []
     for column in parts[0]:
         tallied = {at: part[column] for at, part in enumerate(parts) if not part[column].is_empty}
         for at, tally in tallied.items():
             if tally.spans_days() and not (own := weigh(tally)).doubt:
                 found[at][column] = own.reading
+                weighed.append((column, tally, own))
         if unsure := [at for at in tallied if column not in found[at]]:
             together = Tally(parts[0][column].settings, (tallied[at] for at in unsure))
             if not together.spans_days():
                 together = Tally(together.settings, tallied.values())
             _check(finding := weigh(together, known_zones), table, column, where)
+            weighed.append((column, together, finding))
             for at in unsure:
                 found[at][column] = finding.reading
-    return found
+    return found, weighed
 
 
 def _check(finding: Finding, table: CdmTable, column: str, where: object) -> None:

@@ -4,7 +4,6 @@ A table's fault is kept in the store and stops only what reads that table, since
 allow no study to.
 """
 
-import datetime
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -14,17 +13,20 @@ from typing import Any, Protocol
 
 import msgspec
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from fedeffect.data.omop import cdm, clocks, exports, fields, files, postgres, strays
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.store import INDEX, Fault, Index, Store, StoredFile, checksum
 from fedeffect.data.omop.tables import Tables
+from fedeffect.data.sources import zone_guesses
 from fedeffect.data.sources.cells import NO_DECIMAL_MARK, decimal_marks
 from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.data.sources.texts import as_text
 from fedeffect.data.sources.zone_evidence import Tally
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.exact.message import sha256
 from fedeffect.support import checked, checkpoints
 from fedeffect.support.threads import Threads
@@ -97,7 +99,7 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
     with opened(source) as (readers, state, written), Threads(allowance.threads) as pool:
         each = map if source.postgres else pool.map  # a database has one connection
         copies = [_Copy(reader, folder / sha256(reader.where.encode())[:24]) for reader in readers]
-        _write(copies, fields.Spelling.of(source), faults, each)
+        guesses = _write(copies, fields.Spelling.of(source), faults, each)
         sound = [copy for copy in copies if copy.reader.table.name not in faults]
         stored = dict(zip((copy.path for copy in sound), pool.map(_Copy.stored, sound), strict=True))
         parts = pool.map(lambda copy: copy.reader.part(copy.rows if copy.path in stored else None), copies)
@@ -105,7 +107,10 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
             name: tuple(stored[copy.path] for copy in own if copy.path in stored)
             for name, own in _by_table(copies).items()
         }
-        store = Store(folder, _index(tables, faults, tuple(parts), written))
+        store = Store(
+            folder,
+            Index(tables=tables, faults=dict(faults), parts=tuple(parts), written=written, guesses=guesses),
+        )
     for copy in copies:
         if copy.path not in stored:
             copy.path.unlink(missing_ok=True)
@@ -113,18 +118,9 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
         faults |= _misplaced(store, source, _by_table(sound), allowance)
     if faults.pop(cdm.RELATIONSHIP.name, None):  # it only adds to what the others say, so it stops no site
         tables.pop(cdm.RELATIONSHIP.name, None)
-    index = _index(tables, faults, store.index.parts, written)
+    index = replace(store.index, tables=tables, faults=faults)
     checked.write(folder / INDEX, [msgspec.json.encode(index)])
     return Store(folder, index), state
-
-
-def _index(
-    tables: dict[str, tuple[StoredFile, ...]],
-    faults: Mapping[str, Fault],
-    parts: tuple[Part, ...],
-    written: datetime.date,
-) -> Index:
-    return Index(tables=tables, faults=dict(sorted(faults.items())), parts=parts, written=written)
 
 
 def _by_table(copies: Sequence[_Copy]) -> dict[str, list[_Copy]]:
@@ -144,7 +140,7 @@ def _noted(faults: dict[str, Fault], table: str) -> Iterator[None]:
 
 def _write(
     copies: Sequence[_Copy], spelling: fields.Spelling, faults: dict[str, Fault], each: Callable[..., Any]
-) -> None:
+) -> tuple[Guess, ...]:
     """A part is read again if its times turn out to be on another clock than the settings say."""
 
     def write(copy: _Copy) -> dict[str, Fault]:
@@ -161,17 +157,21 @@ def _write(
             fault = f"table {reader.table.name} {NO_DECIMAL_MARK}."
             error = Unreadable(f"In {reader.where}, the {fault}", reason=f"The site's {fault}")
             faults.setdefault(reader.table.name, Fault.of(error))
+    weighed: list[zone_guesses.Weighed] = []
     everywhere = [tally for copy in copies for tally in copy.tallies.values()]
     for name, own in _by_table(copies).items():
         if name in faults:
             continue
         with _noted(faults, name):
             reader = own[0].reader
-            found = clocks.readings(reader.table, [copy.tallies for copy in own], everywhere, reader.where)
+            tallied = [copy.tallies for copy in own]
+            found, columns = clocks.readings(reader.table, tallied, everywhere, reader.where)
+            weighed += columns
             for copy, readings in zip(own, found, strict=True):
                 tallies = copy.tallies
                 if any(tallies[at].differs(read, tallies[at].settings) for at, read in readings.items()):
                     copy.write(spelling, readings)
+    return tuple(zone_guesses.guesses(weighed))
 
 
 def _misplaced(

@@ -15,6 +15,7 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import TableError, Unreadable
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.exact.message import sha256
 from fedeffect.support import checked
 
@@ -56,6 +57,7 @@ class Index(Struct, frozen=True, kw_only=True):
     """Of the source."""
     written: datetime.date
     """When the source's files last changed, or when its database was read."""
+    guesses: tuple[Guess, ...] = ()
 
 
 def checksum(path: Path) -> str:
@@ -90,10 +92,18 @@ class Store:
 
     def check(self, access: Access) -> None:
         """Raises the first fault of a table that studies may read."""
-        closed = [table for domain, table in cdm.EVENTS.items() if domain not in access.domains]
-        for table in cdm.TABLES:
-            if table not in closed:
-                self.files(table)
+        for table in _readable(access):
+            self.files(table)
+
+    def guesses(self, access: Access) -> tuple[Guess, ...]:
+        """Of the tables that studies may read."""
+        columns = {field.column for table in _readable(access) for field in table.fields.values()}
+        return tuple(each for each in self.index.guesses if each.column in columns)
 
     def only(self, tables: Mapping[str, tuple[StoredFile, ...]]) -> "Store":
         return Store(self.folder, msgspec.structs.replace(self.index, tables=dict(tables), parts=()))
+
+
+def _readable(access: Access) -> list[cdm.CdmTable]:
+    closed = [table for domain, table in cdm.EVENTS.items() if domain not in access.domains]
+    return [table for table in cdm.TABLES if table not in closed]

@@ -13,13 +13,14 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedeffect.data.sources import datetimes, identifier_names, zone_evidence, zones
+from fedeffect.data.sources import datetimes, identifier_names, zone_evidence, zone_guesses, zones
 from fedeffect.data.sources.cells import NO_DECIMAL_MARK, UNREADABLE, is_string
 from fedeffect.data.sources.inference import TypeTally
 from fedeffect.data.sources.readers import RowRange, is_number, read_parts
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.data.sources.texts import as_text, count_rounded, without_trailing_zeros, without_zero_decimals
 from fedeffect.data.sources.unusable import is_bytes, problem_of
+from fedeffect.dictionary.guesses import Guess
 from fedeffect.dictionary.origins import Origin
 from fedeffect.study.computing import as_written
 from fedeffect.study.dates import AS_OFFSETS
@@ -123,6 +124,17 @@ class MappedSource:
         ]
         self._decimal_guesses = dict.fromkeys(moved, mark)
         return mark if moved else None
+
+    def guesses(self) -> Iterator[Guess]:
+        """What the settings left open, once the table has been read."""
+        for name, mark in sorted(self._decimal_guesses.items()):
+            sentence = f"The decimal mark of column {name!r} is taken to be {mark!r}."
+            yield Guess(setting="decimal", value=mark, sentence=sentence, column=name)
+        for name in sorted(name for name, problem in self.problems.items() if problem == NO_DECIMAL_MARK):
+            yield Guess(setting="decimal", sentence=f"Column {name!r} {NO_DECIMAL_MARK}.", column=name)
+        yield from zone_guesses.guesses(
+            [(name, self._clocks[name], each) for name, each in sorted(self._findings.items())]
+        )
 
     def origins(self) -> dict[str, Origin]:
         """Once the table has been read."""

@@ -1,4 +1,4 @@
-"""Finds the zones in which a column keeps dates as midnights, and what its cells leave in doubt.
+"""Drafts how to read a column of times that the hospital has not declared. `zone_guesses` lists each choice.
 
 Midnights are dates where they far outnumber any other time of day, and instants where chance explains them.
 Between the two lies doubt, so a few rows more can raise a question, but cannot change an answer.

@@ -43,7 +43,11 @@ def with_midnight_at(instants: Ticks) -> list[str]:
 
 @cache
 def _names() -> list[str]:
-    return sorted(available_timezones() - {"localtime"})
+    """Of zones with one clock, a hospital is likelier to know the first."""
+    names = sorted(available_timezones() - {"localtime"})
+    return sorted(
+        names, key=lambda name: not name.startswith(("Europe/", "America/", "Australia/", "Pacific/"))
+    )
 
 
 @cache

@@ -75,6 +75,7 @@ class Offer:
             protocol=api.PROTOCOL,
             table=hmac.digest(site_secret, f"table {version}".encode(), "sha256")[:16].hex(),
             extract_date=(source.extract_date or store.index.written).isoformat(),
+            guesses=store.guesses(policy.omop_access()),
         )
 
 

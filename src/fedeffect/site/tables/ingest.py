@@ -93,7 +93,7 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         mapping=json.encode(mapping).decode() if source.extract_date else UNSET,
         blanks=tuple(sorted(map(fold, source.missing))),
         origins=mapped.origins() or UNSET,
-        guesses=(*identifiers.guesses(identifier, source),) or UNSET,
+        guesses=(*identifiers.guesses(identifier, source), *mapped.guesses()) or UNSET,
     )
     return manifest, mapped.signature
 
