@@ -31,7 +31,8 @@ The store is one Parquet file for each part. A store in the order of patients ca
 - *Compare only sizes and times.* A remount, a `chmod` or a copy to a new disk would stop a site. So a file whose stamp differs is compared by its checksum, and only if every name and size is the same.
 - *Load only the tables that the policy allows.* A database would then need a refresh whenever the policy widened. All are loaded, as all of a flat table's columns are, and a table's fault is kept until something reads that table.
 - *No load at a site's first start.* It is one rule fewer, but every first start that follows the old manual would wait. Whoever starts a new site is there to see it. A home that has run before does wait, since a service may restart in the middle of an export.
-- *Every single file needs no command,* which was my first plan. A CSV file that is written where it lies is then read half way, with the guess that caught some of those now gone. The inode alone cannot tell, since ext4 hands the same two back in turn. A file counts as written in place if it has the old inode and its last change was a write.
+- *Every single file needs no command,* which was my first plan. A CSV file that is written where it lies is then read half way, with the guess that caught some of those now gone. The inode alone cannot tell: ext4 hands the same two back in turn, and a job that moves yesterday's file aside writes to a new one.
+  A file counts as written in place if its last change was a write, and it has the old inode or is newer than its folder's last change.
 
 **What stays a judgement.** One check, at loading, for files that overlap or are left over.
 
@@ -39,6 +40,9 @@ The store is one Parquet file for each part. A store in the order of patients ca
 - Two runs of a flat folder that repeat most rows are asked about, whatever their events. 0.6.0 read them if their events differed, which let a second export through (W68). A next quarter with the same values in nearly every column has those very rows, and needs `accept` once (R23).
 - An old export whose records all differ (W65), and a first file that was cut at the end of a row (W30), show in no byte. The manifest prints each file's rows, and `--rows` compares them with the job's own count. With neither, the hospital's word stands.
 - Rows of zeros at the end of a SAS or Stata file still mean an unfinished copy, unless every column is a flag (R10).
+
+**The cost.** A site of 200,000 patients and 63M events, in 237 MB of Parquet, loaded in 8.8 core-seconds with 365 MiB, and its store took 226 MB. Release 0.6.0 read such files in place, so that is all added to `run` and to each refresh. Verifying the whole store takes 0.06 s.
+Half of the time goes on writing Parquet. Of eight settings for that, Arrow's default was about the quickest both to write and to read (0.44 s and 0.13 s for 12M rows, against 0.55 s and 0.16 s), so it replaced the zstd of that measurement. These are single runs on a busy machine.
 
 **A wrong first version.** The store was verified once, when it was opened. But the manual promises that no damaged byte reaches a summary, and DuckDB does not check a Parquet page's checksum. Each table is now verified before each cohort's first scan of it.
 

@@ -100,6 +100,32 @@ def test_a_lone_file_is_whole_if_it_was_renamed_and_not_if_it_is_being_written(t
     assert site.loader.current().rows == 50
 
 
+@pytest.mark.parametrize("way", ["moved aside", "link", "folder"])
+def test_a_lone_file_that_is_new_but_still_growing_is_not_whole(tmp_path, way):
+    header, *rows = csv_text().splitlines(keepends=True)
+
+    def write(path, rows):
+        """As a job does, for longer than a tick of the clock."""
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(header)
+        while path.stat().st_ctime_ns <= path.parent.stat().st_ctime_ns or path.read_text() == header:
+            path.write_text(header + "".join(rows))
+
+    write(path := tmp_path / "live" / "t.csv", rows)
+    site = Site(tmp_path / "home", Source(path=str(path)))
+    if way == "moved aside":
+        path.rename(tmp_path / "yesterday.csv")
+        write(path, rows[:99])
+        with pytest.raises(NotRefreshed):
+            site.loader.current()
+        site.refresh()
+    else:
+        write(new := tmp_path / "next" / "t.csv", rows[:99])
+        path.unlink()
+        path.symlink_to(new) if way == "link" else new.parent.replace(path.parent)
+    assert site.loader.current().rows == 99
+
+
 def test_the_same_rows_take_the_date_of_a_refresh_in_another_process(tmp_path):
     write_part(tmp_path / "parts", "a", 0)
     site = Site(tmp_path / "home", Source(path=str(tmp_path / "parts")))

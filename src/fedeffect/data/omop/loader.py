@@ -71,7 +71,7 @@ class _Copy:
         first = next(batches)
         fields.check_columns(table, first, where)
         self.columns, self.rows, self.tallies = tuple(sorted(first)), 0, clocks.tallies(table, spelling)
-        with pq.ParquetWriter(self.path, fields.schema(table), compression="zstd") as writer:
+        with pq.ParquetWriter(self.path, fields.schema(table)) as writer:
             for batch in chain([first], batches) if self.columns else ():
                 checkpoints.check()
                 rows = fields.typed(table, batch, spelling, readings, where)

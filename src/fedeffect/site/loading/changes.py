@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.folder import table_files
-from fedeffect.data.sources.files import existing, files, signature, stamp
+from fedeffect.data.sources.files import Stamp, existing, files, signature, stamp
 from fedeffect.data.sources.parts import checksums, file_checksum, file_name
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, Source, TableError
 from fedeffect.site.loading.manifest import Manifest
@@ -21,8 +21,19 @@ HUNG_S = 5.0
 _LEAST_PAUSE_S, _IDLE_TIMES = 5.0, 10  # before a source that has changed is read again; judgements
 
 
-def lone_file(source: Source) -> Path | None:
-    return Path(source.path) if source.path and Path(source.path).is_file() else None
+def lone_file(source: Source) -> Stamp | None:
+    """Of a source that is one file, behind any link."""
+    return stamp(Path(source.path).resolve()) if source.path and Path(source.path).is_file() else None
+
+
+def _was_written_in_place(now: Stamp, before: Stamp) -> bool:
+    """A rename is a later change than the last write, to the file and to its folder.
+
+    Within one tick of the clock only a new inode shows it, and a file that was deleted may give one too.
+    """
+    is_latest = now.changed_ns > stamp(Path(now.path).parent).changed_ns
+    is_unmoved = now.path == before.path and now.changed_ns == now.modified_ns
+    return is_unmoved and (now.inode == before.inode or is_latest)
 
 
 class Changes:
@@ -41,15 +52,14 @@ class Changes:
     def needs_no_refresh(self, source: Source, manifest: Manifest | None) -> bool:
         """Whether the source is one file that shows by itself that it is whole.
 
-        It does if it was renamed into place, or is Parquet, whose index is written last. A file that was
-        written where it lies has its old inode, and has not been renamed since.
+        It does if it was renamed into place, or is Parquet, whose index is written last.
         """
         with self._looking(source):
-            if (file := lone_file(source)) is None:
+            if (now := lone_file(source)) is None:
                 return False
-            now = stamp(file)
-        is_rewritten = manifest and now.inode == manifest.inode and now.changed_ns == now.modified_ns
-        return not is_rewritten or file.name.lower().endswith(PARQUET_SUFFIXES)
+            before = manifest.lone_file if manifest else None
+            is_parquet = (source.path or "").lower().endswith(PARQUET_SUFFIXES)
+            return is_parquet or before is None or not _was_written_in_place(now, before)
 
     def state(self, source: Source) -> str | None:
         """A hash that changes whenever the rows may have. None if only reading them could tell."""

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from fedeffect.data.omop import cdm, store
 from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.store import Store
-from fedeffect.data.sources.files import existing, files, signature, stamp
+from fedeffect.data.sources.files import existing, files, signature
 from fedeffect.data.sources.parts import Part, checksums, file_part
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError, TableLocked, Unreadable
 from fedeffect.identity.addresses import HomeError
@@ -78,6 +78,8 @@ class Loader:
         """Loads the source, once a database's locks allow. `rows` is as for `Manifest.check_rows`."""
         with self._lock, self._alone(waits=True):
             source = self.source()
+            if last := self.manifest():  # a refresh that failed may have left one
+                self._stores.prune([last.version])
             while True:
                 try:
                     manifest = self._read(source)
@@ -114,10 +116,10 @@ class Loader:
         return loaded
 
     def look_if_due(self, aside: Aside) -> None:
-        """Looks at a database every `QUERY_EVERY_S`, or if its copy cannot serve. It is called often."""
+        """Looks at a database every `QUERY_EVERY_S`, and remakes a copy that cannot serve. Call it often."""
         source, manifest = self.source(), self.manifest()
         is_due = time.monotonic() >= self._looked_at + QUERY_EVERY_S
-        if source.postgres and (is_due or not (manifest and self._serving(source, manifest))):
+        if (source.postgres and is_due) or not (manifest and self._serving(source, manifest)):
             self._current(aside)
 
     def last(self) -> Loaded | None:
@@ -183,8 +185,9 @@ class Loader:
                 postgres.cancel()
 
     def _current(self, aside: Aside = nullcontext) -> Loaded:
-        """A query may take minutes, so it runs `aside`."""
-        with aside() if self.source().postgres else nullcontext(), self._lock:
+        """A query or a load of OMOP tables may take minutes, so it runs `aside`."""
+        is_slow = self.source().postgres or (self._seen and self._seen.is_omop)
+        with aside() if is_slow else nullcontext(), self._lock:
             if self._is_stopping:
                 raise TableError("The site is stopping.")
             source, manifest = self.source(), self.manifest()
@@ -230,7 +233,6 @@ class Loader:
         else:
             snapshot, state = self._snapshots.load(source, threads(policy.resources))
             version, parts = snapshot.version, _flat_parts(source, snapshot, state)
-        file = lone_file(source)
         return Manifest(
             refreshed=began,
             parts=parts,
@@ -239,7 +241,7 @@ class Loader:
             version=version,
             settings=_settings(source, is_omop),
             state=None if state is None or source.query else omop.key_of(state),
-            inode=stamp(file).inode if file else None,
+            lone_file=lone_file(source),
         )
 
     def _commit(self, manifest: Manifest) -> None:

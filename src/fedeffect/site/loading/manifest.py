@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from fedeffect.data.sources.files import Stamp
 from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import TableError
 from fedeffect.identity.home import write_file
@@ -26,8 +27,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """A hash of the settings and rules by which that was made."""
     state: str | None
     """A hash of the source's state, if it has one that is quicker to get than its checksums."""
-    inode: int | None = None
-    """Of a source that is one file."""
+    lone_file: Stamp | None = None
+    """If the source is one file."""
 
     def check_rows(self, expected: Mapping[str, int]) -> None:
         """Compares each table's rows with the count of the job that exported it. A flat table is ""."""
