@@ -71,12 +71,15 @@ def refresh(home: Path, rows: dict[str, int], as_json: bool) -> None:
         return options.print_json(
             {"refreshed": manifest.refreshed, "parts": manifest.parts, "absent": manifest.absent}
         )
-    lines = (
-        [*[part.table] * manifest.is_omop, part.name, "not loaded" if part.rows is None else count(part.rows)]
-        for part in manifest.parts
-    )
+    columns = {
+        "Table": [part.table for part in manifest.parts],
+        "Read from": [part.name for part in manifest.parts],
+        "Written": [str(part.written or "") for part in manifest.parts],
+        ">Rows": ["not loaded" if part.rows is None else count(part.rows) for part in manifest.parts],
+    }
+    columns = {heading: cells for heading, cells in columns.items() if any(cells)}
     return show(
-        table([*["Table"] * manifest.is_omop, "Read from", ">Rows"], lines),
+        table([*columns], zip(*columns.values(), strict=True)),
         f"\nAbsent: {', '.join(manifest.absent)}." * bool(manifest.absent)
         + "\nNew studies use these rows, and nothing else is read.",
     )

@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from fedeffect.data.sources.source import TableError
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, HeldStudy
 from fedeffect.site.access.coordinators import Coordinators
@@ -30,6 +31,7 @@ from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
 from fedeffect.site.release.witness import Witness
 from fedeffect.site.tasks.pins import Pins
+from fedeffect.site.troubles import trouble_of
 from fedeffect.study.model import Question
 from fedeffect.support.disk import NO_ROOM
 from fedeffect.wire.committee import Committee
@@ -92,6 +94,12 @@ def refresh(home: Path, rows: Mapping[str, int] | None = None) -> Manifest:
     loader = Loader(site, decisions.coming_policy)
     try:
         manifest = loader.refresh(rows)
+    except (OSError, TableError) as error:
+        if trouble_of(error) != "disk_full":
+            raise
+        raise HomeError(
+            f"There is no room in {site.data} for a copy of the source. Nothing was loaded."
+        ) from None
     finally:
         if decisions.is_withdrawn():
             drop_copies(site)

@@ -3,6 +3,8 @@
 import datetime
 import json
 import os
+import resource
+import subprocess
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,7 +13,7 @@ import pytest
 from fedeffect.data.sources.source import NotRefreshed, Source
 from fedeffect.site import operator
 from fedeffect.site.decisions.store import BookStore
-from tests.end_to_end.network import fedeffect
+from tests.end_to_end.network import COMMAND, fedeffect
 from tests.site.harness import Hospital, patients, until
 from tests.site.loading.homes import Site
 from tests.site.tables.test_snapshots import csv_text
@@ -152,3 +154,17 @@ async def test_a_site_that_has_withdrawn_copies_nothing(site):
     await until(site.home.copies_gone_file.exists)
     assert "has withdrawn" in fedeffect("site", "refresh", "--home", site.home.path, expect=2).stderr
     assert not [*site.home.data.glob("snapshots/*")]
+
+
+def test_a_refresh_with_no_room_says_so_and_leaves_the_old_rows_serving(tmp_path):
+    write_part(tmp_path / "parts", "a", 0)
+    site = Site(tmp_path / "home", Source(path=str(tmp_path / "parts"), max_age_hours=1))
+    write_part(tmp_path / "parts", "b", 1)
+    done = subprocess.run(
+        [*COMMAND, "site", "refresh", "--home", site.home.path],
+        capture_output=True,
+        text=True,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (2000, 2000)),
+    )
+    assert (done.returncode, "There is no room" in done.stderr) == (2, True)
+    assert site.loader.current().rows == 600

@@ -31,8 +31,8 @@ Its value is how many others the site had used before, or is empty if 0.5.0 or a
 
 TROUBLES: dict[api.Trouble | None, str] = {
     "table": "It cannot read its table. `fedeffect site check` at the hospital says why.",
-    "not_refreshed": "Its source has changed. It takes no new study until the hospital runs `fedeffect site "
-    "refresh`.",
+    "not_refreshed": "Its source is new or has changed. It takes no new study until the hospital runs "
+    "`fedeffect site refresh`.",
     "disk_full": "Its disk is full.",
     "disk": "It cannot use its disk. Its own log says why.",
     "machine": "Its machine keeps failing a task, as when it is out of threads. Its own log says where.",

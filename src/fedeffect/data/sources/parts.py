@@ -1,5 +1,6 @@
 """The parts of a source, as a manifest lists them: its files, or a database's tables."""
 
+import datetime
 import hashlib
 from collections.abc import Iterable
 from pathlib import Path
@@ -18,6 +19,8 @@ class Part(Struct, frozen=True, kw_only=True):
     size: int = 0
     """A file's bytes."""
     checksum: str
+    written: datetime.date | None = None
+    """When a file last changed, by which one that is left over stands out."""
 
 
 def checksums(parts: Iterable[Part]) -> dict[str, str]:
@@ -34,5 +37,8 @@ def file_checksum(file: Path) -> str:
 
 
 def file_part(file: Path, source_path: Path, rows: int | None, table: str = "") -> Part:
-    name, size = file_name(file, source_path), file.stat().st_size
-    return Part(table=table, name=name, rows=rows, size=size, checksum=file_checksum(file))
+    name, found = file_name(file, source_path), file.stat()
+    written = datetime.date.fromtimestamp(found.st_mtime)
+    return Part(
+        table=table, name=name, rows=rows, size=found.st_size, checksum=file_checksum(file), written=written
+    )
