@@ -27,7 +27,6 @@ def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
     assert np.abs(gaps).max() < 2 / np.sqrt(12)
 
 
-@on_some_draws("W40: terms are sought for the treatment and the main outcome alone")
 def test_a_faint_confounder_of_a_secondary_outcome_is_adjusted_for_as_the_main_ones_is():
     def further_error(seed, rows=4000):
         rng = np.random.default_rng(seed)
@@ -48,7 +47,7 @@ def test_a_faint_confounder_of_a_secondary_outcome_is_adjusted_for_as_the_main_o
         main = sites.run(study | {"outcome": "rash"}).estimate
         return (second.estimate - main.effect.estimate) / main.standard_error
 
-    assert np.mean([further_error(seed) for seed in range(8)]) < 0.25
+    assert np.mean([further_error(seed) for seed in range(24)]) < 0.25
 
 
 @on_some_draws("P20: noise hides the last few who are still at risk")

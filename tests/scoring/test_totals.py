@@ -8,11 +8,11 @@ from msgspec import structs
 from scipy import stats
 from statsmodels.duration.hazard_regression import PHReg
 
-from fedeffect.cohort.rows import Ending, FollowUp
+from fedeffect.cohort.rows import Ending
 from fedeffect.messages.learner.regressions import tilt
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.score.sealed import score_layout
-from fedeffect.scoring.totals import other_outcomes
+from fedeffect.scoring.further.hazard_sums import HazardSums
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.measures import WIDTHS
 from fedeffect.scoring.totals.weighted import Retention, WeightedRows
@@ -131,24 +131,20 @@ def test_blocks_and_threads_change_no_bit(world, clustered):
     assert (vector_of(plan, rows) == vector_of(plan, replace(rows, block_rows=177, threads=3))).all()
 
 
-@pytest.mark.parametrize("world", [binary, survival])
-def test_an_outcome_summed_from_its_own_rows_equals_one_summed_from_all(world):
+def test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all():
     rng = np.random.default_rng(4)
-    rows = with_repeats(world(rng, 600, others=1)[0], rng)
+    rows = with_repeats(survival(rng, 600, rate=0.05, others=1)[0], rng)
     rows.propensity[:5] = 0.01 + 0.98 * ~rows.treated[:5]
-    plan = plan_of(rows)
-    measure, block = plan.measures()[-1], rows.block(0, rows.rows)
+    measure, block = plan_of(rows).measures()[-1], rows.block(0, rows.rows)
     weighted = WeightedRows.of(block, rows.predict(rows), "ate")
-    if world is survival:
-        weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, 0.5, (len(WIDTHS), rows.rows))))
-    at_risk = block.at_risk and FollowUp(block.at_risk.lived, block.at_risk.ending)
+    weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, 0.2, (len(WIDTHS), rows.rows))))
 
-    everyone = other_outcomes._as_they_are(
-        measure, weighted.evened(measure.heaviest), np.arange(rows.rows), block.others[0], at_risk
-    )
-    terms = [sums for _, sums in other_outcomes.other_sums([measure], weighted, block.others, at_risk)]
+    hazards = HazardSums(weighted, block.at_risk)
+    (everyone,) = hazards.of(measure, block.others[0], replace(weighted), None)
+    terms = list(hazards.of(measure, block.others[0], weighted, None))
+    assert len(terms) == 3
     for kind, sums in everyone.items():
-        assert (sum(term.get(kind, 0) for term in terms) == sums).all(), kind
+        assert (sum(term[kind] for term in terms) == sums).all(), kind
 
 
 def test_no_patient_moves_an_outcomes_sum_by_more_than_its_limit():
@@ -172,12 +168,10 @@ def test_no_patient_moves_an_outcomes_sum_by_more_than_its_limit():
     assert moved.max() > 2
 
 
-def test_a_further_outcome_takes_under_500_bytes():
-    sizes = [
-        score_layout(plan_of(survival(np.random.default_rng(6), 500, others=others)[0])).size
-        for others in (0, 80)
-    ]
-    assert 8 * (sizes[1] - sizes[0]) / 80 <= 500
+def test_a_further_outcome_takes_no_more_than_the_320_bytes_that_it_took_without_a_model():
+    plans = [plan_of(survival(np.random.default_rng(6), 500, others=others)[0]) for others in (0, 80)]
+    one, many = (np.dot(score_layout(plan).words, [8, 4]) for plan in plans)
+    assert (many - one) / 80 <= 320
 
 
 def test_a_subgroup_of_too_few_stays_closed():

@@ -112,7 +112,7 @@ class Rows:
 
 def course_of(rows):
     events = ending_counts(rows.block(0, rows.rows), rows.first)["outcomes' events"][:1] / ONE
-    parts = Course.of(rows, rows).parts(events)
+    parts = Course.of(replace(rows, others=[]), rows).parts(events)
     time_scale, uncensored = course_plan(parts["course"], parts["censoring"], noise=0.0)
     own_scale = patient_scales(events[0], parts["expected"][0], exposure_of(parts["censoring"][1]), noise=0.0)
     scales = {

@@ -56,9 +56,6 @@ class OtherOutcome:
     follow_up: FollowUp | None  # of those rows, in a survival study
     missing: Places  # the outcome was not recorded
     excluded: Places  # not at risk of this outcome, as after an earlier one
-    chances: Floats | None = None  # (2, every row), if many are missing: of a record, in either arm
-    shifts: Callable[[], Floats] | None = None
-    """If many are excluded, it gives (1, every row): what being at risk adds to the log odds of treatment."""
 
     def is_present(self, rows: int) -> Mask:
         """Whether each of the block's rows is at risk of it, and has it recorded."""
@@ -106,9 +103,6 @@ class Block:
     at_risk: FollowUp | None = None  # for the `others` of a survival study: follow-up if no outcome ended it
     excluded: Mask | None = None  # in the cohort for the `others`, but not at risk of the main outcome
     clusters: NDArray[np.int32] | None = None  # the site's own numbers for them, if the study names a column
-    leaving: tuple[tuple[Alike, Floats], ...] = ()
-    """The `others` whose follow-up does not end with the main outcome's, and each row's log hazard of their
-    end."""
 
     def follow_up_of(self, place: int) -> FollowUp:
         """For one of the `others`. A row that is absent from it is censored at the start."""

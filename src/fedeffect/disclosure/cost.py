@@ -17,6 +17,7 @@ from fedeffect.disclosure.profile import ROWS_COST
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort import dry_run_summary
+from fedeffect.messages.learner.further import FIRST_TERM, FIT_NOISE
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import history_balance, sealed
 from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
@@ -67,9 +68,14 @@ class Cost(Struct, frozen=True, omit_defaults=True):
         return Cost(*(floats(astuple(self)) * factor).tolist())
 
 
-PLANNING = Cost(outcome=0.1, other_outcome=0.02, member=0.1, side=0.02, covariate=0.02, competing=0.1)
+_GRADIENT = 1 / (FIT_NOISE * FIT_NOISE)
+"""Of an event, in the last gradient of a further outcome's model."""
+
+PLANNING = Cost(
+    outcome=0.1, other_outcome=0.04 + _GRADIENT, member=0.1, side=0.02, covariate=0.02, competing=0.1
+)
 """Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
-figures. journal/privacy-of-totals.md measures it."""
+figures. journal/privacy-of-totals.md measures it. A further outcome's 0.04 is for its two counts."""
 
 _PROXIES = Cost(outcome=0.3, member=0.5, covariate=0.15)
 """The same of the proxies' moments, reckoned roughly from the least noise that they have."""
@@ -106,7 +112,11 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
 def _of_further_models(question: Question) -> Cost:
     """Beyond `PLANNING`. Several families' sets have the noise to tell as much as one."""
     bridges = _PROXIES * bool(question.proxies)
-    return bridges + (PLANNING + bridges) * min(len(subgroup_families(question)), 2)
+    of_family = replace(PLANNING, other_outcome=PLANNING.other_outcome - _GRADIENT) + bridges
+    # Her usual residuals in all the further outcomes' gradients tell at most as much as one event does.
+    residuals = min(sum(1.0 if each.kind == "continuous" else 0.25 for each in other_outcomes(question)), 1.0)
+    of_others = Cost(member=_GRADIENT, whole=_GRADIENT, covariate=_GRADIENT / FIRST_TERM) * residuals
+    return bridges + of_family * min(len(subgroup_families(question)), 2) + of_others
 
 
 def charged(question: Question, cost: Cost) -> Cost:
@@ -246,10 +256,8 @@ class _Reading:
     def _member(self, measure: Measure) -> float:
         name, weight = measure.name, measure.usual_weight
         intervals = len(measure.edges) - 1
-        # With a model she adds about half of her weight to each arm's sum, and without one all to her own.
-        means = self._told(f"means {name}", weight, sealed.DENOMINATORS) * (
-            _HALF if measure.has_model else 1.0
-        )
+        # She adds about half of her weight to each arm's sum. A further outcome's squares tell as much again.
+        means = self._told(f"means {name}", weight, sealed.DENOMINATORS) * (1.0 if measure.outcome else _HALF)
         return (
             means
             + self._told(f"effects {name}", self._plan.rows_each, 0)

@@ -37,6 +37,9 @@ class Fitted:
     """(n,): the propensity with its overfitting taken out, if it was overfitted on purpose."""
     shared_gaps: Mapping[str, Floats] = field(default_factory=dict)
     """As `expected`, for each model by arm that is no hazard."""
+    refinement: Floats | float = 0.0
+    """(n,): what the weak terms and the balancing added to each weight, signed by its arm. Times a further
+    outcome's residual, it is that outcome's `evidence`."""
 
     @property
     def described(self) -> Floats:

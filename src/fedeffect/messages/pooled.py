@@ -13,6 +13,7 @@ from msgspec import structs
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner import further
 from fedeffect.messages.learner.published import HistoryFlags
 from fedeffect.messages.learner.request import Request
 from fedeffect.messages.learner.sparse import request as sparse
@@ -103,11 +104,11 @@ def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:
 
 
 @lru_cache(maxsize=4)
-def learner_request(request: Message) -> Request | sparse.Request:
+def learner_request(request: Message) -> Request | sparse.Request | further.Request:
     """A request shares it with its core, so that a site works out the layout and the survey once."""
     if header_of(request).groups:  # which a core lacks
         return learner_request(core_of(request))
-    return sparse.Request.of(request) or Request.of(request)
+    return sparse.Request.of(request) or further.Request.of(request) or Request.of(request)
 
 
 def sums_layout(request: Message) -> Layout:
@@ -123,8 +124,8 @@ def sums_layout(request: Message) -> Layout:
         continuous = len(continuous_outcomes(question))
         is_timed = question.follow_up is not None
         counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous, is_timed)
-        further = MomentPlan.of(request).parts() if question.proxies else odds_parts(request)
-        return Layout(counts.parts + further) if further else counts
+        more = MomentPlan.of(request).parts() if question.proxies else odds_parts(request)
+        return Layout(counts.parts + more) if more else counts
     return PooledScore.read(request).layout
 
 
@@ -132,7 +133,7 @@ def open_shapes(request: Message, site: str) -> layout.Shapes:
     header = header_of(request)
     if header.step == "learn":
         asked = learner_request(request)
-        if isinstance(asked, sparse.Request) or site not in asked.speakers:
+        if not isinstance(asked, Request) or site not in asked.speakers:
             return {}
         return {**asked.open_shapes, "spoke": ("uint8", (1,))}
     return {} if header.step == "census" else score_shapes(request)

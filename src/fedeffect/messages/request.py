@@ -50,6 +50,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """After the sparse stage: the sites that answered all of its rounds. Any other takes steps of its own."""
     indicators: tuple[int, ...] = ()
     """The places of the subgroups that the request's models read: see `learner/subgroup_models.py`."""
+    fits_others: bool = False
+    """In the learner's rounds: whether the models are the further outcomes', as in `learner/further.py`."""
     totals: ScorePlan | None = None
     """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1
@@ -104,7 +106,8 @@ def core_of(request: Message) -> Message:
     question = replace(header.question, subgroups=subgroups, modifiers=(), sites=msgspec.UNSET)
     if not header.dry_run:
         question = replace(question, noise=msgspec.UNSET)
-    question = without_unused(question) if header.step == "profile" else modelled(question)
+    has_others = header.step == "profile" or header.fits_others
+    question = without_unused(question) if has_others else modelled(question)
     return with_header(
         request,
         replace(
@@ -113,8 +116,8 @@ def core_of(request: Message) -> Message:
             groups=(),
             totals=None,
             conventions=(),
-            usual_outcomes={},
-            homes={},
+            usual_outcomes=header.usual_outcomes if header.fits_others else {},
+            homes=header.homes if header.fits_others else {},
             dictionary=entries_for(question, header.dictionary),
             source_columns=(),
         ),

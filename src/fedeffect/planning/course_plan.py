@@ -54,6 +54,11 @@ def other_endings(competing: Floats, censoring: Floats, noise: float) -> Floats:
     return (_hazards(censored, by_arm, noise) + _hazards(competing, total(by_arm, 0), noise)) * _WIDTHS
 
 
+def competing_rate(competing: Floats, censoring: Floats) -> float:
+    """Its events for each horizon at risk."""
+    return max(float(total(competing) / total(exposure_of(censoring[1]).ravel())), 0.0)
+
+
 def exposure_of(at_risk: Floats) -> Floats:
     never_rising = np.maximum.accumulate(at_risk[:, ::-1], axis=1)[:, ::-1]
     return np.maximum(never_rising, _LEAST_AT_RISK) * _WIDTHS

@@ -2,6 +2,7 @@
 
 For OMOP tables, the learner begins with the sparse stage, whose model every later request carries.
 If the covariates do not decide every subgroup, the learner first runs for each set of their indicators.
+The models of secondary outcomes and negative controls come last.
 """
 
 import dataclasses
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
+from fedeffect.learner.planning import further as further_fit
 from fedeffect.learner.planning import pipeline
 from fedeffect.learner.planning.sparse import pipeline as sparse
 from fedeffect.learner.planning.sparse.naming import named
@@ -20,6 +22,7 @@ from fedeffect.messages import pooled
 from fedeffect.messages.cohort.concept_counts import ConceptName
 from fedeffect.messages.cohort.encoding import Category
 from fedeffect.messages.learner import subgroup_models
+from fedeffect.messages.learner.further import FurtherModels
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import Problem, problem_of
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
@@ -37,7 +40,7 @@ from fedeffect.planning.step import Step
 from fedeffect.planning.width import check_width
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.design import design_of
-from fedeffect.study.other_outcomes import modelled
+from fedeffect.study.other_outcomes import modelled, other_outcomes
 from fedeffect.study.roles import unadjusted_subgroups
 
 _MEMO = "pooled"
@@ -72,15 +75,21 @@ class _Memory:
     learning: pipeline.State | None = None
     models: SharedModels | None = None
     further: tuple[_SubgroupModels, ...] = ()
+    fitting_others: further_fit.State | None = None
+    other_models: FurtherModels | None = None
     counted_rows: int = 0  # of the sites that answered the Census
 
     def groups(self, sites: Iterable[str]) -> tuple[tuple[str, ...], ...]:
         smaller_share = min(self.treated_share, 1 - self.treated_share)
         return tuple(groups_of({site: self.sizes[site] for site in sites}, smaller_share))
 
-    def with_sparse_model(self, message: Message) -> Message:
-        model = self.sparse_model.message() if self.sparse_model else Message()
-        return Message({**message.meta, **model.meta}, {**message.arrays, **model.arrays})
+    def with_earlier_models(self, message: Message) -> Message:
+        """With the sparse model and the further outcomes' models, if there are any yet."""
+        every = [message, *(each.message() for each in (self.sparse_model, self.other_models) if each)]
+        return Message(
+            {key: value for each in every for key, value in each.meta.items()},
+            {name: array for each in every for name, array in each.arrays.items()},
+        )
 
 
 def begin(
@@ -121,6 +130,9 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         following = pipeline.advance(memory.learning, step.totals, spoken)
         return _step(header, memory, following)
 
+    if memory.fitting_others is not None:
+        return _others_step(header, memory, further_fit.advance(memory.fitting_others, step.totals))
+
     if header.indicators:
         last = dataclasses.replace(memory.further[-1], moments=network_moments(step.request, step.totals))
         return _first_learning(header, dataclasses.replace(memory, further=(*memory.further[:-1], last)))
@@ -148,7 +160,9 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         header, layout, step.totals, expected / max(counted, 1), memory.models, counted, memory.indicators
     )
     if plan.repeats and plan.repeats.has_more and (recoded := _with_unnamed_values(header)):
-        return _first_learning(recoded, dataclasses.replace(memory, models=None, further=()))
+        return _first_learning(
+            recoded, dataclasses.replace(memory, models=None, further=(), other_models=None)
+        )
     header = bounded
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
@@ -156,7 +170,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     plan = replace(plan, has_many_sites=len(memory.sizes) > _MANY_SITES)
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
-    models = memory.with_sparse_model(memory.models.message())
+    models = memory.with_earlier_models(memory.models.message())
     if header.question.proxies:
         models = network_moments(step.request, step.totals).beside(models)
     models = subgroup_models.joined(models, {each.indicators: each.message() for each in further})
@@ -229,6 +243,18 @@ def _first_learning(header: Header, memory: _Memory) -> Step:
     return _step(header, memory, pipeline.begin(problem, memory.sizes, memory.treated_share))
 
 
+def _others_step(header: Header, memory: _Memory, state: further_fit.State | FurtherModels) -> Step:
+    assert memory.models is not None
+    if isinstance(state, FurtherModels):
+        fitted = dataclasses.replace(memory, fitting_others=None, other_models=state)
+        return _step(replace(header, fits_others=False), fitted, memory.models)
+    memo = to_message(dataclasses.replace(memory, fitting_others=state), _MEMO)
+    header = replace(header, step="learn", groups=(), fits_others=True)
+    return Step(
+        "learn", header.request(memory.with_earlier_models(state.request.message())), state.asked, memo
+    )
+
+
 def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels) -> Step:
     if isinstance(state, SharedModels):
         if header.indicators:
@@ -238,15 +264,18 @@ def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels)
                 return _first_learning(header, memory)
         else:
             memory = dataclasses.replace(memory, learning=None, models=state)
+            kinds = [each.kind for each in other_outcomes(header.question)]
+            if kinds and memory.other_models is None:
+                return _others_step(header, memory, further_fit.begin(state, kinds, memory.sizes))
         memo = to_message(memory, _MEMO)
         needs_models = bool(header.question.proxies or header.question.follow_up)
         needs_models = needs_models or is_well_predicted(header.question, state)
         needs_models = needs_models or may_be_uneven(header.question, state)
-        models = memory.with_sparse_model(state.message()) if needs_models else None
+        models = memory.with_earlier_models(state.message()) if needs_models else None
         counted = _counted_sites(header, memory.sizes)
         request = replace(header, step="census", groups=(counted,) if counted else ()).request(models)
         return Step("census", request, counted, memo)
     memo = to_message(dataclasses.replace(memory, learning=state), _MEMO)
     header = replace(header, step="learn", groups=memory.groups(state.panel.sites))
-    request = header.request(memory.with_sparse_model(state.request.message()))
+    request = header.request(memory.with_earlier_models(state.request.message()))
     return Step("learn", request, state.asked, memo)

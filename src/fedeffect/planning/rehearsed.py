@@ -14,7 +14,7 @@ from fedeffect.planning.score_plan import Counted, tidy
 _FEW = 4.0
 """A limit is set where the patients count for so many. It then cuts fewer, and its noise is under a fifth of
 the sampling error that they bring."""
-_MARGIN, _MODELLED_MARGIN = 1.5, 2.5
+_MARGIN, _OUTCOMES_MARGIN = 1.5, 2.5
 """Outcomes that need more than the least limit show that frequent patients differ, so to cut them biases."""
 _WORTH_SENDING = 1.3
 _SURE = 3.0  # standard deviations of the noise
@@ -44,7 +44,7 @@ def rehearsed(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan
 def _cancels(measure: Measure) -> bool:
     """Whether the arms' difference needs far less noise than the two arms would give it."""
     apart = math.sqrt(total(np.square(measure.swings[Swing.MEANS])))
-    return measure.has_model and bool(apart > _WORTH_SENDING * measure.swings[Swing.EFFECTS, 0])
+    return bool(apart > _WORTH_SENDING * measure.swings[Swing.EFFECTS, 0])
 
 
 def _limits(measure: Measure, counted: Counted) -> Floats:
@@ -58,7 +58,7 @@ def _limits(measure: Measure, counted: Counted) -> Floats:
     limits = limits.clip(1.0)
     limits[Swing.ROWS] *= np.minimum(limits[Swing.ROWS], _MARGIN)
     outcomes = [Swing.MEANS, Swing.EFFECTS]
-    limits[outcomes] *= np.minimum(limits[outcomes], _MODELLED_MARGIN if measure.has_model else _MARGIN)
+    limits[outcomes] *= np.minimum(limits[outcomes], _OUTCOMES_MARGIN)
     return limits
 
 
@@ -71,8 +71,6 @@ def _most_rows(headline: Measure, limit: float) -> float:
 
 def _effect(measure: Measure, counted: Counted) -> float:
     """That in usual patients. A population has the headline's, unless its own surely differs."""
-    if not measure.has_model:
-        return 0.0
     usual = _effect(measure.plan.headline, counted) if measure.population else 0.0
     rows, effects = counted.sums(f"effect {measure.name}").tolist()
     of_rows, of_effects = counted.variances(f"effect {measure.name}").tolist()

@@ -31,7 +31,7 @@ from fedeffect.messages.score.plan import (
 )
 from fedeffect.messages.score.table_terms import number_terms
 from fedeffect.messages.sums import Layout, Total
-from fedeffect.planning.course_plan import course_plan, exposure_of, other_endings
+from fedeffect.planning.course_plan import competing_rate, course_plan, exposure_of, other_endings
 from fedeffect.planning.frequent_patients import row_counts, with_room_for_rows
 from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.patient_scale import patient_scales
@@ -217,7 +217,7 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
 
     outcomes = [replace(each, further_loss=loss) for each, loss in zip(plan.outcomes, further, strict=True)]
     for at, outcome in enumerate(outcomes):
-        if at and has_short_sites and outcome.kind == "survival":
+        if at and outcome.kind == "survival":
             outcomes[at] = replace(outcome, patient_scale=scale_of(at))
     plan = replace(
         plan,
@@ -228,6 +228,9 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
         uncensored=tuple(map(tidy, course.uncensored)),
     )
     others = other_endings(counted.sums("competing"), counted.sums("censoring"), noise)
+    if plan.has_competing and len(outcomes) > 1:
+        (rate,) = tidy([competing_rate(counted.sums("competing"), counted.sums("censoring"))])
+        plan = replace(plan, competing_rate=rate)
     cuts = tuple(_cuts(measure, counted, others) for measure in plan.measures())
     return plan if set(cuts) == {USUAL_CUTS} else replace(plan, cuts=cuts)
 

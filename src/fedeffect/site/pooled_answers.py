@@ -33,6 +33,7 @@ from fedeffect.learner.site.sparse.own_steps import with_own_steps
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages import layout, pooled
 from fedeffect.messages.gaps import halvings
+from fedeffect.messages.learner import further as further_fit
 from fedeffect.messages.learner import subgroup_models
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import problem_of
@@ -44,12 +45,14 @@ from fedeffect.messages.request import Header, core_of, header_of, with_header
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.messages.score.odds import odds_parts
+from fedeffect.scoring.further.fitting import fitting_sums
+from fedeffect.scoring.further.predictors import SharedPredictors
+from fedeffect.scoring.further.recording import Recording, linear_basis
 from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
 from fedeffect.scoring.totals.odds import odds_counts
-from fedeffect.scoring.totals.recording import WithRecording, linear_basis
 from fedeffect.scoring.totals.site_sums import Losses, SubgroupModels, score_vectors
 from fedeffect.scoring.totals.tails import left_after
 from fedeffect.scoring.totals.traits import traits_vector
@@ -118,9 +121,7 @@ def answer(
         if header.question.proxies:
             further |= moment_parts(request, cohort, _site_models(request, cohort))
         elif header.question.follow_up:
-            course = Course.of(
-                cohort, _site_models(request, cohort), linear_basis(SharedModels.of(request).problem)
-            )
+            course = Course.of(cohort, _site_models(request, cohort), SharedPredictors.of(request))
         elif request.arrays and is_well_predicted(header.question, SharedModels.of(request)):
             models = _site_models(request, cohort)
             further["residuals"] = squared_residuals(cohort, models, header.encoding.outcome.reach)
@@ -139,7 +140,7 @@ def _for_sharing(header: Header) -> float:
 
 def _name(request: Message, cohort: EncodedCohort) -> str:
     core = header_of(core_of(request))
-    return sha256(canonical_json([core.question, core.encoding, cohort.coding]))
+    return sha256(canonical_json([modelled(core.question), core.encoding, cohort.coding]))
 
 
 def _site_models(request: Message, cohort: _Rows) -> SiteFit:
@@ -157,6 +158,8 @@ def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     if isinstance(asked, sparse.Request):
         assert cohort.source is not None
         return Draft(Message(), sums=sparse_learning.answer(asked, cohort.source, site))
+    if isinstance(asked, further_fit.Request):
+        return Draft(Message(), sums=fitting_sums(asked, cohort))
     summed = learning.answer(asked, cohort)
     arrays = layout.zeros(pooled.open_shapes(request, site))
     further_noise = summed.further_noise * _for_sharing(header_of(request))
@@ -207,20 +210,20 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     basis = linear_basis(SharedModels.of(request).problem)
-    recorded = WithRecording.fit(cohort, basis, models)
-    for place, in_arm in recorded.unrecorded.items():
+    recording = Recording.fit(cohort, basis, SharedPredictors.of(request))
+    for place, in_arm in recording.unrecorded.items():
         about = "unrecorded arm", census.about, other_outcomes(question)[place].text
         arrays["lacks"][len(question.subgroups) + place] |= is_enough(in_arm, limits, *about)
     vectors = score_vectors(
         plans,
         asked.encoding,
-        recorded,
+        cohort,
         models,
         losses,
         for_study(limits, question),
         asked.features,
         bridges,
-        basis,
+        recording,
         for_subgroups,
     )
     if asked.plan.is_rehearsal:

@@ -88,7 +88,7 @@ def for_every_outcome(question: Question) -> Question:
 
 
 def modelled(question: Question) -> Question:
-    """The question without the outcomes that have no models, which a site encodes apart."""
+    """The question without the further outcomes, which a site encodes apart."""
     question = for_every_outcome(question)
     follow_up = question.follow_up and replace(question.follow_up, times=UNSET)
     alone = replace(

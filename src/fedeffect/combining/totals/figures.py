@@ -10,7 +10,6 @@ import numpy as np
 from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.borrowed_course import PARTS, with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
-from fedeffect.combining.totals.left_out import LeftOut
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms, with_effects
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
@@ -56,31 +55,7 @@ class Pooled:
     def course(self) -> Callable[[Measure], Course | None]:
         return once_for_measure(self._course)
 
-    @cached_property
-    def left_out(self) -> Callable[[Measure], LeftOut | None]:
-        return once_for_measure(self._left_out)
-
-    @cached_property
-    def _weighted_means(self) -> Callable[[Measure], TwoArms | None]:
-        return once_for_measure(self._means_as_weighted)
-
-    def _left_out(self, measure: Measure) -> LeftOut | None:
-        part = self.part(f"left out {measure.name}")
-        if part is None or (arms := self._weighted_means(measure)) is None:
-            return None
-        if course := self.course(measure):
-            kept = course.exposed[:, 0] / course.mean_of(floats(self.plan.uncensored), 0)
-            return LeftOut(measure, part, kept, total(course.events) / kept)
-        return LeftOut(measure, part, arms.denominators, arms.values)
-
     def _means(self, measure: Measure) -> TwoArms | None:
-        arms, left_out = self._weighted_means(measure), self.left_out(measure)
-        return left_out.restored(arms) if arms and left_out and not measure.has_model else arms
-
-    def _means_as_weighted(self, measure: Measure) -> TwoArms | None:
-        if not measure.has_means:
-            course = self.course(measure)
-            return None if course is None else course.risks(len(course.edges) - 1)
         arms = self._scored(measure)
         if arms is None or measure.what.kind != "survival":
             return arms
@@ -97,9 +72,8 @@ class Pooled:
         if part is None or measure.whom.is_barred:
             return None
         known = self._expectations(measure)
-        if measure.outcome == 0:
-            known = replace(known, inflation=self.repeats * self._inflation())
-            known = replace(known, shares_denominator=self.plan.has_frequent_patients)
+        inflation = self.repeats * self._inflation(measure, len(part.sites))
+        known = replace(known, inflation=inflation, shares_denominator=self.plan.has_frequent_patients)
         arms = two_arms(part, known)
         if arms and (effects := self.part(f"effects {measure.name}")):
             arms = with_effects(arms, effects, measure.usual_effect, known)
@@ -169,10 +143,12 @@ class Pooled:
         effective = weights * weights / np.maximum(part.values[sealed.SQUARED_WEIGHTS], least)
         return Clusters(np.maximum(effective, 1.0), len(part.sites))
 
-    def _inflation(self) -> float:
-        freedom = self.part("freedom")
-        assert freedom is not None  # it opens before any other
-        spent = freedom.values[0] / (self.rows[0] + self.rows[1]) / self.plan.outcomes[0].recorded
+    def _inflation(self, measure: Measure, sites: int) -> float:
+        """A further outcome's model spends next to nothing but each site's level."""
+        of_main = self.part("freedom")
+        assert of_main is not None  # it opens before any other
+        freedom = sites if measure.outcome else of_main.values[0]
+        spent = freedom / (self.rows[0] + self.rows[1]) / measure.what.recorded
         return 1 / (1 - min(max(float(spent), 0.0), _MOST_SPENT))
 
 

@@ -56,17 +56,13 @@ def _rows(network: Network, measure: Measure) -> list[int] | None:
     if parts := added(network.batches, "rows 0.0", f"absent {measure.name}"):
         everyone, absent = parts
         return [max(round(each), 0) for each in (everyone.values - absent.values).tolist()]
-    batches = [batch for batch in network.batches if _first_part(measure) in batch.sums]
+    batches = [batch for batch in network.batches if f"means {measure.name}" in batch.sums]
     if not batches:
         return None
     patients = total(
         [batch.patients[list(outcome_counts(network.plan, measure.outcome))] for batch in batches], 0
     )
     return [max(round(each), 0) for each in patients.tolist()]
-
-
-def _first_part(measure: Measure) -> str:
-    return f"means {measure.name}" if measure.has_means else f"rates {measure.name}"
 
 
 def risk_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
@@ -146,7 +142,7 @@ def omitted(network: Network, measure: Measure) -> tuple[str, ...]:
     """The sites that lack its column, or whose batch had too few of its patients to open."""
     subgroups = len(network.request.question.subgroups)
     place = subgroups + measure.outcome - 1 if measure.outcome else measure.whom.subgroup
-    opened = added(network.batches, _first_part(measure))
+    opened = added(network.batches, f"means {measure.name}")
     inside = opened[0].sites if opened else set()
     pairs = zip(network.sites, network.lacks[:, place].tolist(), strict=True)
     return tuple(site for site, lacks in pairs if lacks or site not in inside)

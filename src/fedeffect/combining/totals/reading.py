@@ -73,7 +73,7 @@ class Reading:
         below, above = (self.by_cutting(measure) + whole.extrapolated(measure)).tolist()
         if measure.outcome:
             scaling = AS_IT_IS if measure.is_risk else self.encoding.others[measure.outcome - 1]
-            bias = self._unlearned_bias(measure)
+            bias = self._bias_in(measure, f"evidence {measure.name}") + self._unlearned_bias(measure)
         else:
             scaling = self.encoding.outcome
             bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias

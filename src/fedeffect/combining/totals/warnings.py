@@ -69,9 +69,9 @@ def _unassigned(network: Network) -> Iterator[str]:
 
 def _trimmed(network: Network) -> Iterator[str]:
     share = network.everyone.trimmed
-    if share > _MUCH / 2 and (network.plan.is_survival or len(network.plan.outcomes) > 1):
+    if share > _MUCH / 2 and network.plan.is_survival:
         yield (
-            "Hazard ratios, secondary outcomes and negative controls rest on the weights alone. They leave "
+            "Hazard ratios and rate ratios rest on the weights alone. They leave "
             f"out up to {share:.0%} of the population, among patients who are very likely to be in one arm."
         )
 

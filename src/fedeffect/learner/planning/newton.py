@@ -38,17 +38,28 @@ class Quadratic:
 
     @classmethod
     def of(cls, models: SharedModels, m: int, groups: Groups) -> "Quadratic":
-        """A gradient with variance H + S, where H is the curvature, is worth H (H + S)^-1 H."""
         used = _used(models, m)
         curvature = square(groups.sum("curvature")[m]) * np.outer(used, used)
         noise = np.maximum(
             groups.noise("gradient")[m], noise_ridge(groups.noise("curvature")[m, 0], len(used))
         )
-        sides = np.column_stack([curvature, groups.sum("gradient")[m] * used])
-        half = linalg.solve_lower(positive_factor(curvature, noise), sides)
+        at, gradient = models.coefficients[m] * used, groups.sum("gradient")[m] * used
+        return cls.of_noisy(at, gradient, curvature, noise, _precisions(models, m), models.linear[m])
+
+    @classmethod
+    def of_noisy(
+        cls,
+        at: Floats,
+        gradient: Floats,
+        curvature: Floats,
+        noise: Floats,
+        precisions: Floats,
+        is_linear: bool,
+    ) -> "Quadratic":
+        """A gradient with variance H + S, where H is the curvature, is worth H (H + S)^-1 H."""
+        half = linalg.solve_lower(positive_factor(curvature, noise), np.column_stack([curvature, gradient]))
         worth = linalg.matmul(half[:, :-1].T, half)
-        precisions = _precisions(models, m)
-        return cls(models.coefficients[m] * used, worth[:, -1], worth[:, :-1], precisions, models.linear[m])
+        return cls(at, worth[:, -1], worth[:, :-1], precisions, is_linear)
 
     @property
     def matrix(self) -> Floats:

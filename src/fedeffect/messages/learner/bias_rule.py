@@ -27,7 +27,7 @@ def least_strong(rows: int, scored: int) -> float:
 
 
 def unlearned_beyond_weighting(information: float) -> float:
-    """For an outcome with no model: the bias that unlearned codes may leave, over what weighting removed.
+    """For a further outcome: the bias that unlearned codes may leave, over what weighting removed.
 
     The less `information` the rows hold on treatment, the more codes are too rare to be learned.
     journal/sparse-doubts.md has the trials.

@@ -115,16 +115,16 @@ def usual_weight(models: SharedModels) -> float:
     return math.sqrt(squares[models.problem.estimand])
 
 
-def _part(name: str, shape: tuple[int, ...], noise: ArrayLike) -> Part:
+def wide_part(name: str, shape: tuple[int, ...], noise: ArrayLike) -> Part:
     return Part(name, shape, np.ldexp(1.0, np.frexp(floats(noise))[1] - 10), noise)
 
 
-def _narrow(name: str, shape: tuple[int, ...], noise: ArrayLike, bits: int = 4) -> Part:
+def narrow_part(name: str, shape: tuple[int, ...], noise: ArrayLike, bits: int = 4) -> Part:
     """A large part, with so many bits below its noise. Four leave room for 60 million usual patients."""
     return Part(name, shape, np.ldexp(1.0, np.frexp(floats(noise))[1] - bits), noise, is_narrow=True)
 
 
-def _pairs(count: int) -> int:
+def pairs(count: int) -> int:
     return count * (count + 1) // 2
 
 
@@ -149,7 +149,7 @@ def _residuals(models: SharedModels) -> Floats:
     return (residuals / models.dispersions)[:, None]
 
 
-def _graded(mean_squares: Floats, entries: int) -> Floats:
+def graded(mean_squares: Floats, entries: int) -> Floats:
     """The multiple of a patient's residual that hides her in so many sums at once. Rare terms get less."""
     return np.maximum(np.sqrt(entries * mean_squares), 1.0)
 
@@ -159,11 +159,11 @@ def _fit(models: SharedModels) -> list[Part]:
     information = _information(models)[:, None]
     kept = len(models.fixed) + int(np.count_nonzero(models.coefficients[OUTCOME, len(models.fixed) :]))
     return [
-        _part("gradient", (count, terms), _residuals(models) * _graded(models.mean_squares, kept)),
-        _narrow("curvature", (count, _pairs(terms)), information),
-        _part("means", (count, terms), COUNT_NOISE * information),
-        _part("squares", (terms,), COUNT_NOISE * information[OUTCOME]),
-        _part("level", (count,), COUNT_NOISE * _residuals(models)[:, 0]),
+        wide_part("gradient", (count, terms), _residuals(models) * graded(models.mean_squares, kept)),
+        narrow_part("curvature", (count, pairs(terms)), information),
+        wide_part("means", (count, terms), COUNT_NOISE * information),
+        wide_part("squares", (terms,), COUNT_NOISE * information[OUTCOME]),
+        wide_part("level", (count,), COUNT_NOISE * _residuals(models)[:, 0]),
     ]
 
 
@@ -175,10 +175,10 @@ def _variation(models: SharedModels) -> list[Part]:
     )
     influence = np.minimum(deviations * _residuals(models), 1.0)
     return [
-        _part("own squares", deviations.shape, influence),
-        _part("own freedom", deviations.shape, influence),
-        _part("known", models.dispersions.shape, COUNT_NOISE),
-        _part("errors", models.dispersions.shape, errors),
+        wide_part("own squares", deviations.shape, influence),
+        wide_part("own freedom", deviations.shape, influence),
+        wide_part("known", models.dispersions.shape, COUNT_NOISE),
+        wide_part("errors", models.dispersions.shape, errors),
     ]
 
 
@@ -187,16 +187,16 @@ def _survey(survey: Survey) -> list[Part]:
     information = _information(survey.models)[GUIDES, None]
     cells = sum(each.cells * len(each.parents) for each in survey.histograms)
     return [
-        _narrow("cell residuals", (2, cells), residuals, bits=7),
-        _narrow("cell information", (2, cells), information),
-        _narrow("waves", (2, 2 * FREQUENCIES), residuals, bits=7),
+        narrow_part("cell residuals", (2, cells), residuals, bits=7),
+        narrow_part("cell information", (2, cells), information),
+        narrow_part("waves", (2, 2 * FREQUENCIES), residuals, bits=7),
     ]
 
 
 def _balanced(models: SharedModels) -> Floats:
     """The noise on a sum of each term and Fourier feature, times a usual row's information."""
-    terms = _graded(models.mean_squares, len(models.terms))
-    features = _graded(np.full(models.features, 0.5), models.features)
+    terms = graded(models.mean_squares, len(models.terms))
+    features = graded(np.full(models.features, 0.5), models.features)
     return np.append(terms, features) * models.information[OUTCOME] * _BALANCE
 
 
@@ -205,13 +205,13 @@ def _imbalance(models: SharedModels) -> list[Part]:
     numbers = len(models.leading_numbers)
     information = _information(models)[OUTCOME]
     return [
-        _part("imbalance", (terms + models.features,), _balanced(models) * usual_weight(models)),
-        _narrow("curvature", (_pairs(terms),), information),
-        _part("means", (len(models.fixed),), COUNT_NOISE * information),
-        _part("products", (_pairs(numbers),), COUNT_NOISE * information),
+        wide_part("imbalance", (terms + models.features,), _balanced(models) * usual_weight(models)),
+        narrow_part("curvature", (pairs(terms),), information),
+        wide_part("means", (len(models.fixed),), COUNT_NOISE * information),
+        wide_part("products", (pairs(numbers),), COUNT_NOISE * information),
     ]
 
 
 def _multiply(models: SharedModels, directions: int) -> list[Part]:
     noise = _balanced(models)
-    return [_part("products", (directions, len(noise)), noise)]
+    return [wide_part("products", (directions, len(noise)), noise)]

@@ -14,6 +14,7 @@ from typing import Annotated, NamedTuple
 import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.messages.score.design_effects import OddsCounts, design_effects
@@ -51,6 +52,7 @@ Scales = tuple[tuple[float, ...], ...]
 USUAL_CUTS: Cuts = (0.05, 0.2, 0.4, 0.7)
 COURSE_EDGES = (0.0, 0.02, 0.05, *CURVE_EDGES)
 """Those that the main outcome always has."""
+_BETWEEN_KNOTS = 0.1  # of a usual patient's cumulative hazard
 LATE = 0.85  # the middle of the last usual interval
 
 
@@ -116,7 +118,7 @@ class OutcomePlan(Struct, frozen=True):
     further_loss: Annotated[float, Meta(ge=0, le=MOST_LOSS)] = 0.0
     """About how much more hazard of censoring it has than the main outcome, over the horizon."""
     patient_scale: Scales | UnsetType = UNSET
-    """For a further outcome that sites are to model: as the plan's is for the main one."""
+    """For a further outcome that is timed: as the plan's is for the main one."""
 
 
 class ScorePlan(Struct, frozen=True, cache_hash=True):
@@ -143,6 +145,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     has_short_sites: bool = False
     """Whether some sites follow few of their patients to the horizon, for any outcome."""
     has_competing: bool = True
+    competing_rate: Annotated[float, Meta(ge=0)] | UnsetType = UNSET
+    """For further outcomes' `knots`: the competing events for each horizon at risk."""
     unexplained: Annotated[float, Meta(ge=LEAST_UNEXPLAINED, le=1)] = 1.0
     """If the covariates nearly fix the main outcome, the share of its standard deviation that they leave.
 
@@ -314,18 +318,28 @@ class Measure:
         return self.what.kind != "continuous"
 
     @property
-    def has_model(self) -> bool:
-        return self.outcome == 0 or bool(self.what.patient_scale)
-
-    @property
     def borrows_course(self) -> bool:
-        """Whether its sums say how much of its risk rests on the plan's `patient_scale`."""
-        return self.plan.has_short_sites and self.has_model and self.population == 0 and not self.plan.is_own
+        """Whether its sums say how much of its risk rests on its `patient_scale`."""
+        return self.plan.has_short_sites and self.has_late_weights
 
-    @property
-    def has_means(self) -> bool:
-        """With no model, a risk by the horizon follows from the hazards."""
-        return self.has_model or self.what.kind != "survival"
+    @cached_property
+    def patient_scale(self) -> Floats:
+        """(arms, fine edges)."""
+        return floats(self.what.patient_scale or self.plan.patient_scale)
+
+    @cached_property
+    def knots(self) -> NDArray[np.intp]:
+        """The fine edges at which a patient's risk ahead is worked out, to be interpolated between them.
+
+        It is nearly linear where few patients leave, so a rare further outcome needs few, and costs little.
+        """
+        if self.outcome == 0:
+            return np.arange(len(FINE_EDGES))
+        competing = (self.plan.competing_rate or 0.0) * floats(FINE_EDGES)
+        accrued = self.what.rate * self.patient_scale.max(axis=0) + competing
+        steps = np.flatnonzero(np.diff(np.floor(accrued / _BETWEEN_KNOTS)))
+        steep = steps[np.diff(accrued)[steps] > _BETWEEN_KNOTS]
+        return np.unique([0, *steps, *(steep + 1), len(FINE_EDGES) - 1])
 
     @property
     def unexplained(self) -> float:
@@ -454,7 +468,7 @@ class Measure:
     def has_effects(self) -> bool:
         """Whether the arms' difference has sums of its own, since much of a swing is the same in both."""
         places = (self.plan.repeats or Repeats()).with_effects or ()
-        return self.has_swings and self.has_model and self._place in places
+        return self.has_swings and self._place in places
 
     @property
     def evidence_noise(self) -> float:

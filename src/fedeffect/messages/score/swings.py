@@ -29,7 +29,7 @@ def standing(swings: Floats) -> Floats:
 @lru_cache(maxsize=4)
 def rehearsal_layout(plan: ScorePlan) -> Layout:
     measures = plan.measures()
-    effects = (part(f"effect {each.name}", effect_limits(each)) for each in measures if each.has_model)
+    effects = (part(f"effect {each.name}", effect_limits(each)) for each in measures)
     return Layout((*map(_swings, measures), *effects))
 
 

@@ -5,7 +5,7 @@ come from the shared models, so they are as good at a site of ten patients as at
 journal/unequal-follow-up.md has the trials.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 
@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.blocks import each_block
+from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, FollowUp
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
@@ -21,9 +22,10 @@ from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.scoring.totals import hazards
 from fedeffect.scoring.totals.clock import EDGE_CELLS, Clock
 from fedeffect.scoring.totals.hazards import CELLS, Hazard
+from fedeffect.scoring.totals.imputation import Imputation, needed_weights
 from fedeffect.scoring.totals.intervals import MOST_RAISED, Uncensored
 from fedeffect.scoring.totals.loss import Loss, surviving
-from fedeffect.scoring.totals.measures import WIDTHS, Modelled
+from fedeffect.scoring.totals.measures import Modelled
 from fedeffect.scoring.totals.prospects import Prospects, stretch
 from fedeffect.scoring.totals.risk_scores import RiskScore, Timed
 from fedeffect.study.conditions import Mask
@@ -44,7 +46,7 @@ def log_hazards(means: Mapping[str, Floats]) -> Floats:
 class _ArmFit:
     """One arm's Cox model, as the mean of its pages' models.
 
-    It needs every row, since hazard ratios, curves and further outcomes rest on its weights alone.
+    It needs every row, since hazard ratios and curves rest on its weights alone.
     """
 
     def __init__(self) -> None:
@@ -76,9 +78,10 @@ class _ArmFit:
         self._sizes.append(max(len(last), 1))
 
 
-def _predicted(cohort: Cohort, models: SiteFit) -> Iterator[tuple[Block, Fitted]]:
-    def of_block(start: int, stop: int) -> tuple[Block, Fitted]:
-        return cohort.block(start, stop, ()), models.predict(cohort.read(start, stop))
+def _predicted(cohort: Cohort, models: SiteFit) -> Iterator[tuple[Block, ModelRows, Fitted]]:
+    def of_block(start: int, stop: int) -> tuple[Block, ModelRows, Fitted]:
+        read = cohort.read(start, stop)
+        return cohort.block(start, stop, ()), read, models.predict(read)
 
     return each_block(of_block, chain(*cohort.runs()), cohort.workspace)
 
@@ -104,7 +107,7 @@ class Censoring:
         leading = cohort.block(0, _PAGE_ROWS, ())
         clock = Clock.of(leading.outcome, leading.ending == Ending.EVENT)
         fits = _ArmFit(), _ArmFit()
-        for block, fitted in _predicted(cohort, models):
+        for block, _, fitted in _predicted(cohort, models):
             indices = log_hazards(fitted.means)
             endings = _endings(block.outcome, block.known, block.ending)
             for arm, fit in enumerate(fits):
@@ -120,18 +123,24 @@ class Censoring:
         sample = _timed(leading, models.predict(cohort.read(0, _PAGE_ROWS)), scale, levels)
         return cls(arms, clock, scale, levels, RiskScore.fit(plan.headline, arms, sample))
 
-    def of_others(self, cohort: Cohort, models: SiteFit) -> "dict[Alike, Censoring]":
-        """For the further outcomes whose follow-up has its own end. They give only `retention`."""
-        fits = {places: (_ArmFit(), _ArmFit()) for places, _ in cohort.block(0, _PAGE_ROWS, ()).leaving}
-        for block, predicted in _predicted(cohort, models) if fits else ():
+    def of_others(
+        self,
+        cohort: Cohort,
+        models: SiteFit,
+        ends: Sequence[Alike],
+        leaving: Callable[[ModelRows], Mapping[Alike, Floats]],
+    ) -> "dict[Alike, Censoring]":
+        """For the further outcomes whose follow-up has its own end, given rows' log hazards of each end."""
+        fits = {places: (_ArmFit(), _ArmFit()) for places in ends}
+        for block, read, predicted in _predicted(cohort, models) if fits else ():
             assert block.at_risk is not None
-            for places, leaving in block.leaving:
+            for places, own_index in leaving(read).items():
                 first = block.others[places[0]]
                 followed = first.of_everyone(block.at_risk)
-                recorded = np.ones(len(leaving), bool)
+                recorded = np.ones(len(own_index), bool)
                 recorded[first.missing] = False
                 endings = _endings(followed.lived, recorded, followed.ending)
-                indices = with_own_index(log_hazards(predicted.means), leaving)
+                indices = with_own_index(log_hazards(predicted.means), own_index)
                 for arm, fit in enumerate(fits[places]):
                     columns = np.vstack([endings, predicted.weights, indices[:, arm]])
                     fit.add(columns, recorded & (block.treated == arm))
@@ -153,18 +162,11 @@ class Censoring:
         raised = evening.repeat(np.diff(EDGE_CELLS), axis=1)
         return Uncensored(self.clock, usual * raised, raised)
 
-    def retention(self, block: Block, means: Mapping[str, Floats], leaving: Floats) -> Floats:
-        """As `scores` gives it, for a further outcome."""
-        indices = with_own_index(log_hazards(means), leaving)
-        retention = np.empty((len(WIDTHS), len(leaving)))
-        for arm, loss in enumerate(self.arms):
-            rows = np.flatnonzero(block.treated == bool(arm))
-            _, retention[:, rows] = loss.weights(indices[:, arm].take(rows, axis=1), np.zeros_like(rows))
-        return retention
-
     def scores(self, block: Block, fitted: Fitted) -> tuple[Modelled, Floats]:
         """The main outcome, and the weight that each row needs in each interval."""
-        return self.score.of(_timed(block, fitted, self.patient_scale, self.levels))
+        timed = _timed(block, fitted, self.patient_scale, self.levels)
+        imputations = Imputation.by_arm(self.arms, block.treated, timed.indices, timed.followed, block.known)
+        return self.score.of(timed, imputations), needed_weights(imputations)
 
 
 def with_own_index(indices: Floats, leaving: Floats) -> Floats:

@@ -60,8 +60,8 @@ def unrecorded_sums(plan: ScorePlan, block: Block, rows: WeightedRows, chances: 
 
 
 def _trimmed(plan: ScorePlan, rows: WeightedRows) -> Floats:
-    """What each row loses of its place in the population, for the outcome whose weights are most limited."""
-    heaviest = min(measure.heaviest for measure in plan.measures() if measure.population == 0)
+    """What each row loses of its place in the population, in the hazards whose weights are most limited."""
+    heaviest = min(each.heaviest for each in plan.measures() if each.is_headline or each.has_late_weights)
     return rows.members * (1 - rows.represented(heaviest))
 
 

@@ -6,16 +6,15 @@ import numpy as np
 
 from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp, OtherOutcome, Places
 from fedeffect.exact.linalg import dot
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.exact.row_sums import ONE
 from fedeffect.learner.interface import SiteFit
-from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
 from fedeffect.messages.score.plan import MOST_WEIGHT, by_course_interval
+from fedeffect.scoring.further.predictors import NO_PREDICTORS, SharedPredictors
 from fedeffect.scoring.totals.clock import CONTINUOUS
 from fedeffect.scoring.totals.measures import WIDTHS, last_interval
-from fedeffect.scoring.totals.other_hazards import Predictors
 from fedeffect.study.conditions import Mask
 from fedeffect.support import checkpoints
 
@@ -71,8 +70,7 @@ class Course:
     """(outcomes, arms, intervals): the time at risk, with each patient's weighted by her relative hazard."""
 
     @classmethod
-    def of(cls, cohort: Cohort, models: SiteFit, covariates: Basis | None = None) -> "Course":
-        """With no `covariates`, it is the main outcome's alone."""
+    def of(cls, cohort: Cohort, models: SiteFit, further: SharedPredictors = NO_PREDICTORS) -> "Course":
         block, rows = cohort.block(0, _LEADING_ROWS, ()), cohort.read(0, _LEADING_ROWS)
         means = models.predict(rows).means
         hazards, leaving = (
@@ -85,17 +83,17 @@ class Course:
         main = FollowUp(block.outcome, block.ending)
         exposed = [_exposed(main, hazards, strata, counted)]
         short = _short(main, strata, counted)
-        if covariates is not None:
-            predictors = Predictors.of_leading(covariates, rows, means)
-            for place, other in enumerate(block.others):
-                if other.follow_up is None:
-                    exposed.append(np.zeros_like(exposed[0]))
-                    continue
-                checkpoints.check()
-                followed = block.follow_up_of(place)
-                ratios = predictors.ratios(predictors.fit(followed.ending == Ending.EVENT, followed.lived))
-                exposed.append(_exposed(followed, ratios, strata, counted))
-                short = max(short, _short(followed, strata, counted & other.is_present(len(counted))))
+        predictors = further.on(rows)
+        for place, other in enumerate(block.others):
+            if other.follow_up is None:
+                exposed.append(np.zeros_like(exposed[0]))
+                continue
+            checkpoints.check()
+            followed, (control, treated) = block.follow_up_of(place), predictors.by_arm("outcome", place)
+            exposed.append(
+                _exposed(followed, exp(np.where(block.treated, treated, control)), strata, counted)
+            )
+            short = max(short, _short(followed, strata, counted & other.is_present(len(counted))))
         events = _by_interval(main.lived[counted & (main.ending == Ending.EVENT)]) / ONE
         censored = [_by_interval(main.lived[arm & (main.ending == Ending.CENSORED)]) / ONE for arm in arms]
         at_risk = [total(CONTINUOUS.shares(main.lived[arm])) for arm in arms]

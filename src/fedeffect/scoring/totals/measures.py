@@ -8,7 +8,7 @@ from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, ScorePlan, Swing
+from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, OutcomePlan, ScorePlan, Swing
 from fedeffect.messages.score.swings import effect_limits
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
@@ -41,6 +41,25 @@ class Modelled:
     def take(self, rows: Places | slice) -> "Modelled":
         means = self.means[:, rows] if isinstance(rows, slice) else self.means.take(rows, axis=1)
         return Modelled(means, self.residual[rows], self.recorded[rows])
+
+
+def untimed_outcome(
+    what: OutcomePlan, treated: Mask, values: Floats, known: Mask, means: Floats, chances: Floats | None
+) -> Modelled:
+    """`means` and `chances` are in either arm. Without the latter, no row stands for a blank."""
+    if what.kind == "continuous":  # no mean lies beyond the bounds, however a model extrapolates
+        means = np.clip(means, -what.reach, what.reach)
+    residual = values - np.where(treated, means[1], means[0])
+    return Modelled(means, residual * known, recording_weights(what, treated, known, chances))
+
+
+def recording_weights(what: OutcomePlan, treated: Mask, known: Mask, chances: Floats | None) -> Floats:
+    """`Modelled.recorded`."""
+    if chances is None:
+        return floats(known)
+    return floats(
+        known / np.maximum(np.where(treated, chances[1], chances[0]), LEAST_RECORDED * what.recorded)
+    )
 
 
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
@@ -94,17 +113,6 @@ def _within_swings(
     if not measure.has_hazards:  # whose sums measure the weights
         swings.kept_in_own_arm(Swing.WEIGHTS, rows.evened(measure.heaviest).weights)
     return members * kept, weights * kept, sums | swings.sums
-
-
-def weighted_means(measure: Measure, rows: WeightedRows, values: Floats) -> Named:
-    weights = rows.weights
-    swings = Swings(measure, rows)
-    if measure.has_swings:
-        centred = weights * (values - measure.what.mean)
-        weights = weights * np.minimum(
-            swings.kept_in_own_arm(Swing.WEIGHTS, weights), swings.kept_in_own_arm(Swing.MEANS, centred)
-        )
-    return {"means": ratio_sums(rows, (weights, weights * values, weights)), **swings.sums}
 
 
 def last_interval(lived: Floats) -> Places:
@@ -181,12 +189,6 @@ def _hazard_sums(
     return sums, (time_at_risk, events, either)
 
 
-def weighted_events(sums: Named) -> Whole:
-    """Each arm's, among some `hazard_sums`."""
-    events: Whole = sums["endings"].reshape(3, 2, 2, -1)[0, Ending.EVENT].sum(axis=-1)
-    return events
-
-
 def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Floats]:
     """The interval part and the timing part, from a site's `hazard_sums`."""
     ended, unspent, late = sums[f"endings {measure.name}"].reshape(3, 2, 2, -1) / ONE
@@ -218,6 +220,12 @@ def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
         ),
         "lateness": np.concatenate([masked_sums(rows.arms, each) for each in lateness]),
     }
+
+
+def evidence_sums(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
+    """From (kinds, rows): each row's part in how far a refinement of the models moved the effect."""
+    furthest = float(rounded(floats(FURTHEST * measure.evidence_noise)))
+    return summed(np.clip(rows.by_patient(rounded(evidence * rows.inside)), -furthest, furthest))
 
 
 def counted(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask | None = None) -> Floats:

@@ -1,6 +1,6 @@
 """What a model of a timed outcome expects of each patient, through the rest of her follow-up."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -11,6 +11,8 @@ from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.scoring.totals.loss import middles, running, surviving
 from fedeffect.scoring.totals.measures import WIDTHS, last_interval
 
+EVERY_EDGE = np.arange(len(FINE_EDGES))
+
 
 @dataclass(frozen=True)
 class Prospects:
@@ -19,31 +21,44 @@ class Prospects:
     event: Floats
     competing: Floats
     scale: Floats
+    knots: Places = field(default_factory=lambda: EVERY_EDGE)
+    """The places of the fine edges between which its intervals run."""
 
     def take(self, rows: Places | slice) -> "Prospects":
-        return Prospects(self.event[rows], self.competing[rows], self.scale)
+        return Prospects(self.event[rows], self.competing[rows], self.scale, self.knots)
+
+    def interpolation(self) -> Floats:
+        """(knots but the last, fine edges but the last): each knot's share in the risk ahead of an edge."""
+        edges = np.arange(len(WIDTHS))
+        before = self.knots.searchsorted(edges, "right") - 1
+        start, end = self.scale[self.knots[before]], self.scale[self.knots[before + 1]]
+        onward = (self.scale[edges] - start) / np.maximum(end - start, 1e-12)
+        shares = np.zeros((len(self.knots), len(edges)))
+        shares[before, edges], shares[before + 1, edges] = 1 - onward, onward
+        return shares[:-1]
 
     def ahead(self) -> Floats:
-        """(edges, rows): the chance of the event by the horizon, for one who is still at risk at each."""
-        risks, staying = self._by_interval()
-        ahead = np.zeros((len(self.scale), len(self.event)))
-        for at in reversed(range(len(risks))):
-            ahead[at] = risks[at] + staying[at] * ahead[at + 1]
+        """(knots, rows): the chance of the event by the horizon, for one who is still at risk at each."""
+        ahead = np.zeros((len(self.knots), len(self.event)))
+        for at in reversed(range(len(self.knots) - 1)):  # one at a time, which stays in the processor's cache
+            risks, staying = self._in_intervals(slice(at, at + 2))
+            ahead[at] = risks[0] + staying[0] * ahead[at + 1]
         return ahead
 
     def events(self) -> Floats:
         """(intervals, rows): the chance of the event in each, if nobody were censored."""
-        risks, staying = self._by_interval()
+        risks, staying = self._in_intervals(slice(None))
         return risks * running(np.multiply, staying) / staying
 
     def expected(self, lived: Floats) -> Floats:
         """Each row's events, in so much time at risk."""
         return self.event * on_scale(lived, self.scale)
 
-    def _by_interval(self) -> tuple[Floats, Floats]:
-        """For one who enters it: the chances of the event, and of neither kind of event."""
-        event = self.event * np.diff(self.scale)[:, None]
-        leaving = event + self.competing * WIDTHS[:, None] + 1e-12
+    def _in_intervals(self, knots: slice) -> tuple[Floats, Floats]:
+        """For one who enters each interval between these: the chances of the event, and of neither kind."""
+        edges = self.knots[knots]
+        event = self.event * np.diff(self.scale[edges])[:, None]
+        leaving = event + self.competing * np.diff(floats(FINE_EDGES)[edges])[:, None] + 1e-12
         staying = surviving(leaving)
         return event / leaving * (1 - staying), staying
 

@@ -43,7 +43,7 @@ class Weighting:
 
 
 def weightings(plan: ScorePlan, ends: Mapping[Alike, Censoring]) -> dict[Alike, Weighting]:
-    """By the further outcomes that get each. As in `ends`, the empty key is for all the rest."""
+    """By the further outcomes that get each, in place of the main one's. In `ends`, the empty key is its."""
     main = Weighting.of(plan.headline, ends[()])
     end_of = {place: end for end in ends for place in end}
     groups: dict[tuple[Alike, float, Heaviest], list[Measure]] = {}
@@ -51,7 +51,7 @@ def weightings(plan: ScorePlan, ends: Mapping[Alike, Censoring]) -> dict[Alike, 
         if measure.outcome and measure.has_hazards:
             key = end_of.get(measure.outcome - 1, ()), measure.what.further_loss, measure.heaviest
             groups.setdefault(key, []).append(measure)
-    found: dict[Alike, Weighting] = {(): main}
+    found: dict[Alike, Weighting] = {}
     for (end, further_loss, _), measures in groups.items():
         weighting = Weighting.of(measures[0], ends[end], end)
         if end or further_loss or not np.array_equal(weighting.steepness, main.steepness):

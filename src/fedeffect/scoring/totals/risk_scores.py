@@ -10,8 +10,8 @@ time goes unseen and rests on Q. So Q's error in the time that was seen is carri
 journal/one-score-for-timed-outcomes.md has the trials.
 """
 
-from dataclasses import dataclass
-from itertools import product
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -20,17 +20,18 @@ from fedeffect.exact.linalg import dot, matmul, solve
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.score.plan import MOST_WEIGHT, Measure
 from fedeffect.messages.score.sealed import SLOPE_UNIT
-from fedeffect.scoring.totals import hazards
 from fedeffect.scoring.totals.clock import CONTINUOUS, EDGE_CELLS
+from fedeffect.scoring.totals.imputation import Imputation
 from fedeffect.scoring.totals.intervals import MOST_RAISED
 from fedeffect.scoring.totals.loss import Loss, accrued, middles, surviving
-from fedeffect.scoring.totals.measures import WIDTHS, Modelled, last_interval
-from fedeffect.scoring.totals.prospects import Prospects
+from fedeffect.scoring.totals.measures import Modelled, last_interval
+from fedeffect.scoring.totals.prospects import EVERY_EDGE, Prospects
 from fedeffect.study.conditions import Mask
 
-_TILE_ROWS = 8192  # whose figures for every interval stay in the processor's cache
 _EVENTS_TO_RAISE = 10.0
 """For every so many events, a site's level is its own enough to be carried through once more unseen time."""
+_CARRYING_ROWS = 2048
+"""Of an arm, for each of many further outcomes. A `_Carrying` reads what is expected, so needs no events."""
 _LEAST_ACCRUED = 0.02
 _LATEST = 2.0  # the most lateness, so that no trend is carried far beyond the events that show it
 _STEADYING_ROWS, _STEADYING_SHARE = 20.0, 0.01
@@ -75,9 +76,12 @@ class _Carrying:
     """As `Modelled` has it, for this arm."""
 
     @classmethod
-    def fit(cls, timed: Timed, arm: int, loss: Loss, room: float, lateness: Floats) -> "_Carrying":
-        rows = np.flatnonzero(timed.treated == bool(arm))
-        weights, prospects = timed.weights[rows], timed.prospects[arm].take(rows)
+    def fit(
+        cls, timed: Timed, arm: int, loss: Loss, room: float, lateness: Floats, most_rows: int
+    ) -> "_Carrying":
+        in_arm = np.flatnonzero(timed.treated == bool(arm))
+        rows = in_arm[:most_rows]
+        weights, prospects = timed.weights[rows], replace(timed.prospects[arm].take(rows), knots=EVERY_EDGE)
         lived = timed.followed.lived[rows] * timed.known[rows]
         ratios = loss.hazard.ratios_at(timed.indices[:, arm].take(rows, axis=1), EDGE_CELLS)
         stood_for = np.minimum(_limits(weights, room) * surviving(accrued(loss.hazard, ratios)), 1.0)
@@ -99,7 +103,7 @@ class _Carrying:
         usual = matmul(coefficients[1:], terms)[0]
         spread = (dot(total(by_interval), lateness * lateness) - dot(usual, late)) / events
         beyond = (dot(total(at_stake), lateness) - dot(usual, unseen)) / (total(unseen) + 1e-12)
-        most = min(MOST_RAISED - 1 + events / _EVENTS_TO_RAISE, MOST_WEIGHT)
+        most = min(MOST_RAISED - 1 + events * len(in_arm) / max(len(rows), 1) / _EVENTS_TO_RAISE, MOST_WEIGHT)
         # Far short of what is needed, a weight only adds noise to what the network must stand in for anyway.
         most *= min(2 * most / max(float(coefficients[0, 0]), 1e-9), 1.0)
         weights = np.minimum(matmul(coefficients[:1], terms)[0], np.minimum(_limits(weights, room) - 1, most))
@@ -109,12 +113,12 @@ class _Carrying:
         factors = np.clip([1.0, 1.0, slope, MOST_WEIGHT * events / at_stake_in_all], -1.0, 1.0)
         return cls(centre, coefficients, most, lateness, float(spread), float(beyond), share * factors)
 
-    def of(self, traits: Floats, lived: Floats, limits: Floats) -> tuple[Floats, Floats]:
-        """Each row's weight, and what her event would add to `Modelled.tilt`."""
+    def of(self, traits: Floats, lived: Floats, had_event: Mask, limits: Floats) -> tuple[Floats, Floats]:
+        """Each row's weight, and what each event adds to `Modelled.tilt`."""
         weights, usual = matmul(self.coefficients, _terms(traits, self.centre))
         weights = np.clip(weights, -1.0, np.minimum(limits, self.most))
-        score = self.lateness[last_interval(lived)] - usual
-        return weights, floats([weights * self.beyond, score, np.full(len(lived), self.spread)])
+        score = self.lateness[last_interval(lived[had_event])] - usual[had_event]
+        return weights, floats([weights[had_event] * self.beyond, score, np.full(len(score), self.spread)])
 
 
 @dataclass(frozen=True)
@@ -130,47 +134,35 @@ class RiskScore:
     def fit(cls, measure: Measure, losses: tuple[Loss, ...], sample: Timed) -> "RiskScore":
         room = measure.if_even.score_furthest / measure.plan.rows_each
         lateness = map(_lateness, (each.scale for each in sample.prospects), measure.uncensored)
+        most_rows = _CARRYING_ROWS if measure.outcome else len(sample.treated)
         carrying = (
-            _Carrying.fit(sample, arm, losses[arm], room[arm], its) for arm, its in enumerate(lateness)
+            _Carrying.fit(sample, arm, losses[arm], room[arm], its, most_rows)
+            for arm, its in enumerate(lateness)
         )
         return cls(losses, room, tuple(carrying))
 
-    def of(self, timed: Timed) -> tuple[Modelled, Floats]:
-        """The outcome, and the weight that each row needs in each interval."""
+    def of(self, timed: Timed, usual: Sequence[Imputation]) -> Modelled:
+        """`usual` is each arm's, for a follow-up that is this outcome's in most rows."""
         count = len(timed.treated)
-        risks = np.empty((2, count))
-        residual = np.empty(count)
-        tilt = np.zeros((3, count))
-        retention = np.empty((len(WIDTHS), count))
-        for start, arm in product(range(0, count, _TILE_ROWS), (0, 1)):
-            tile = slice(start, start + _TILE_ROWS)
-            ahead = timed.prospects[arm].take(tile).ahead()
-            risks[arm, tile] = ahead[0]
-
-            own = np.flatnonzero(timed.treated[tile] == bool(arm))
-            rows = start + own
-            ahead = ahead.take(own, axis=1)
-            lived = timed.followed.lived[rows]
-            ending = timed.followed.ending[rows]
-            cells = hazards.cells_of(lived, timed.known[rows])
-            last = np.maximum(hazards.last_at_risk_of_censoring(cells, ending), 0)
-            inverse, weights = self.losses[arm].weights(timed.indices[:, arm].take(rows, axis=1), last)
-            for whole, part in zip(retention, weights, strict=True):
-                whole[rows] = part
+        risks, residual, tilt = np.empty((2, count)), np.empty(count), np.zeros((3, count))
+        for arm, (prospects, imputation) in enumerate(zip(timed.prospects, usual, strict=True)):
+            rows = imputation.rows
+            ahead = prospects.ahead()[:-1]
+            risks[arm] = ahead[0]
+            followed = FollowUp(timed.followed.lived[rows], timed.followed.ending[rows])
             # A limit that waited to see who has the event would fall on events alone, and lower the risk.
             limits = _limits(timed.weights[rows], self.room[arm])
-            inverse = np.minimum(inverse, limits)
-            carried, if_event = self.carrying[arm].of(timed.traits(arm, rows), lived, limits - 1)
-            # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
-            standing = inverse * ((ending != Ending.CENSORED) | (EDGE_CELLS[:, None] < cells))
-            had_event = ending == Ending.EVENT
-            imputed = total(middles(ahead, 1 - self.losses[arm].after) * (standing[:-1] - standing[1:]), 0)
-            surprise = had_event - timed.prospects[arm].take(rows).expected(lived)
-            residual[rows] = inverse[-1] * had_event + imputed - ahead[0] * standing[0]
-            residual[rows] += carried * surprise
-            tilt[:, rows] = if_event * had_event
+            inverse, on_ahead = imputation.of(followed, timed.known[rows], limits, prospects.interpolation())
+            had_event = followed.ending == np.uint8(Ending.EVENT)
+            carried, if_event = self.carrying[arm].of(
+                timed.traits(arm, rows), followed.lived, had_event, limits - 1
+            )
+            surprise = had_event - prospects.take(rows).expected(followed.lived)
+            imputed = total(on_ahead * ahead.take(rows, axis=1), 0)
+            residual[rows] = inverse * had_event + imputed + carried * surprise
+            tilt[:, rows[had_event]] = if_event
         uncarried = np.column_stack([each.uncarried for each in self.carrying])
-        return Modelled(risks, residual, np.ones(count), tilt, uncarried), retention
+        return Modelled(risks, residual, np.ones(count), tilt, uncarried)
 
 
 def _lateness(scale: Floats, uncensored: Floats) -> Floats:

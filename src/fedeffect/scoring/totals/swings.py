@@ -29,7 +29,7 @@ class Swings:
         return self._within(kind, swings)
 
     def kept_in_own_arm(self, kind: Swing, terms: Floats) -> Floats:
-        """The same, for a sum with no model. To cut frequent patients in just the arm that has few of them
+        """The same, for a sum of weights. To cut frequent patients in just the arm that has few of them
         would confound it, so one who is never in an arm is measured as if she were."""
         rows = self.rows
         swings = self._of(terms * rows.arms)

@@ -1,6 +1,6 @@
 """Rows with their weights in one population, and the limits on what one patient adds to a sum."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -169,11 +169,11 @@ class WeightedRows:
             return min(most_rows, 1.0)
         return np.minimum(most_rows / np.bincount(self.patient, self.inside).clip(1.0), 1.0)[self.patient]
 
-    def shifted(self, shifts: Callable[[], Floats] | None) -> "WeightedRows":
+    def shifted(self, shifts: Floats | None) -> "WeightedRows":
         """With so much added to each row's log odds of treatment."""
         if shifts is None:
             return self
-        propensity = np.clip(expit(logit(self.propensity) + shifts()[0]), 1 / ONE, 1 - 1 / ONE)
+        propensity = np.clip(expit(logit(self.propensity) + shifts), 1 / ONE, 1 - 1 / ONE)
         members = members_of(self.estimand, propensity, self.treated) * self.inside
         moved = replace(self, propensity=propensity, members=members)
         return replace(moved, weights=self.weights * self._own(moved._unlimited) / self._own(self._unlimited))
@@ -199,23 +199,9 @@ class WeightedRows:
         whole = np.where(self._is_cut(heaviest), self._own(self._unlimited) * self.inside, self.weights)
         return replace(self, weights=whole * np.minimum(affordable.min(axis=0), 1.0))
 
-    def left_out(self, heaviest: Heaviest) -> "WeightedRows":
-        """With the weights that would restore the population, which may be negative.
-
-        They are what `evened` takes away for the other arm's sake, and what balancing takes from both arms.
-        """
-        affordable = np.minimum(self._affordable(heaviest), 1.0)
-        weights = self.weights * (self._own(affordable) - affordable.min(axis=0))
-        by_balancing = (self._own(self._unlimited) * self.inside - self.weights) * ~self._is_cut(heaviest)
-        weights += by_balancing * self._own(floats([1 - self.propensity, self.propensity]))
-        return replace(self, weights=self.held(weights, np.abs(weights), np.full(2, min(heaviest.patient))))
-
-    def limited(self, furthest: Floats, values: Floats | float = 0.0) -> "WeightedRows":
-        """With lower weights where a patient could move a weighted sum further than her arm's limit.
-
-        The sum is of these values, or of any from 0 to 1.
-        """
-        sizes = np.abs(self.weights) * np.maximum(np.abs(values), 1.0)
+    def limited(self, furthest: Floats) -> "WeightedRows":
+        """With lower weights where a patient could move a sum of weights further than her arm's limit."""
+        sizes = np.abs(self.weights)
         if self.retention is None:
             return replace(self, weights=self.held(self.weights, sizes, furthest))
         room = self.room(sizes, furthest)

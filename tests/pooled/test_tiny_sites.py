@@ -1,13 +1,11 @@
-"""A secondary outcome's risk is still too low where tiny hospitals lose most of their patients."""
+"""A secondary outcome's risk where tiny hospitals lose most of their patients (W19)."""
 
 import numpy as np
 
-from tests.estimation.pipeline.wards import on_some_draws
 from tests.pooled.hospitals import Hospitals
 from tests.pooled.test_open_figures import STUDY, site
 
 
-@on_some_draws("W19: a tiny site cannot fit the slopes of a secondary outcome's hazard")
 def test_a_secondary_risk_is_centred_where_tiny_sites_lose_most():
     gaps = []
     for rng in map(np.random.default_rng, range(3)):

@@ -1,0 +1,1 @@
+"""The shared models of secondary outcomes and negative controls, at a site."""

@@ -1,0 +1,121 @@
+"""The columns of further outcomes' regressions, and what those regressions say of some rows."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.message import Message
+from fedeffect.learner.site.own_effects import OwnColumns
+from fedeffect.learner.site.passes import Sample
+from fedeffect.messages.learner.further import (
+    FACTOR_RANGE,
+    SIGN,
+    Column,
+    Factors,
+    FurtherModels,
+    Label,
+    Regression,
+)
+from fedeffect.messages.learner.linear import Features
+from fedeffect.messages.learner.models import SharedModels
+from fedeffect.support.caching import cached_property
+
+_MOST_PREDICTOR = 12.0
+
+
+@dataclass(frozen=True)
+class Design:
+    """The factors of some rows."""
+
+    factors: Factors
+    rows: ModelRows
+
+    @cached_property
+    def sample(self) -> Sample:
+        return Sample.of_block(self.rows)
+
+    def columns(self, columns: Sequence[Column]) -> OwnColumns:
+        """As the rows have them, each in its own arm."""
+        found = self._if_treated(columns)
+        found.features[_is_signed(columns)] *= self._signs
+        return found
+
+    def by_arm(self, regression: Regression) -> Floats:
+        """(arms, rows): the predictor, had each row been in either arm."""
+        coefficients = floats(regression.coefficients)
+        if_control = np.where(_is_signed(regression.columns), -coefficients, coefficients)
+        predictors = self._if_treated(regression.columns).predict(floats([if_control, coefficients]))
+        return predictors.clip(-_MOST_PREDICTOR, _MOST_PREDICTOR, out=predictors)
+
+    def _if_treated(self, columns: Sequence[Column]) -> OwnColumns:
+        factors = self._factors
+        places = [[at for at in column if at != SIGN] or [SIGN] for column in columns]
+        firsts = [its[0] for its in places]
+        features, scales = factors.features[firsts], factors.scales[firsts]
+        for at, its in enumerate(places):
+            if len(its) > 1:
+                values = factors.features[its] * (factors.scales[its, None] / FULL_SCALE)
+                features[at], scales[at] = _in_a_byte(np.multiply.reduce(values)), FACTOR_RANGE
+        return OwnColumns(features, scales)
+
+    @cached_property
+    def _factors(self) -> OwnColumns:
+        """With 1 for the arm, in every row."""
+        factors, sample = self.factors, self.sample
+        ones = np.full((1, sample.rows), FULL_SCALE, np.int8)
+        scores = _in_a_byte(sample.predict(factors.models.basis, factors.scores))
+        features = np.vstack([ones, scores, sample.features(factors.basis)])
+        return OwnColumns(features, np.append([1.0, FACTOR_RANGE, FACTOR_RANGE], factors.basis.scales))
+
+    @cached_property
+    def _signs(self) -> Features:
+        return self.sample.signs.astype(np.int8)
+
+
+def _is_signed(columns: Sequence[Column]) -> list[bool]:
+    return [SIGN in column for column in columns]
+
+
+def _in_a_byte(values: Floats) -> Features:
+    return np.rint(values.clip(-FACTOR_RANGE, FACTOR_RANGE) * (FULL_SCALE / FACTOR_RANGE)).astype(np.int8)
+
+
+@dataclass(frozen=True)
+class SharedPredictors:
+    """A request's regressions, by the outcome's place and the label."""
+
+    factors: Factors | None
+    regressions: dict[tuple[int, Label], Regression]
+
+    @classmethod
+    def of(cls, request: Message) -> "SharedPredictors":
+        regressions = {(each.place, each.label): each for each in FurtherModels.of(request).regressions}
+        return cls(Factors(SharedModels.of(request)) if regressions else None, regressions)
+
+    def on(self, rows: ModelRows) -> "Predictors":
+        return Predictors(
+            self.regressions, Design(self.factors, rows) if self.factors else None, len(rows.treated)
+        )
+
+
+NO_PREDICTORS = SharedPredictors(None, {})
+
+
+@dataclass(frozen=True)
+class Predictors:
+    """The same, for some rows."""
+
+    regressions: dict[tuple[int, Label], Regression]
+    design: Design | None
+    rows: int
+
+    def by_arm(self, label: Label, *places: int) -> Floats:
+        """(arms, rows), from the first of these outcomes that has such a regression. With none, it is 0."""
+        for place in places:
+            if self.design and (regression := self.regressions.get((place, label))):
+                return self.design.by_arm(regression)
+        return np.zeros((2, self.rows))

@@ -1,0 +1,176 @@
+"""A site's models of who lacks a further outcome: by a blank, by having had it before, or by censoring.
+
+Each is the network's regression, with the site's own level and slopes in either arm. The slopes are drawn
+towards the network's, so a small site is adjusted as well as a large one, and an unusual one still can be.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, Places
+from fedeffect.exact.maths import Floats, expit, floats, log
+from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
+from fedeffect.learner.site.passes import Sample
+from fedeffect.messages.learner.fixed_terms import linear_terms
+from fedeffect.messages.learner.further import Label
+from fedeffect.messages.learner.models import Basis
+from fedeffect.messages.learner.regressions import Problem
+from fedeffect.messages.learner.terms import DesignColumns
+from fedeffect.scoring.further.ends import SAME_TIME, End, censored_apart
+from fedeffect.scoring.further.predictors import NO_PREDICTORS, Predictors, SharedPredictors
+from fedeffect.support import checkpoints
+from fedeffect.support.caching import cached_property
+
+_PAGE_ROWS = 1 << 16
+_FEW_BLANK, _FEW_EXCLUDED = 0.005, 0.01  # of the rows: too few to bias an estimate
+_INTERCEPT_PRECISION, _SLOPE_PRECISION = 0.1, 10.0
+_LEAST_CHANCE = 1e-6
+_MOST_SHIFT = 3.0  # in the log odds of treatment
+
+_Model = tuple[Label, Alike]
+"""A label, and the outcomes that share a model of it."""
+
+
+def linear_basis(problem: Problem) -> Basis:
+    design = DesignColumns(problem.covariates)
+    return Basis.of(design, [(), *linear_terms(design)])
+
+
+@dataclass(frozen=True)
+class Recording:
+    shared: SharedPredictors
+    basis: Basis | None
+    effects: dict[_Model, Floats]
+    """Each is (arms, columns), and the mean of all the pages' fits."""
+    unrecorded: dict[int, int]
+    """For an outcome that some arm has no record of: that arm's patients. The other arm would have
+    nobody to be compared with, so the outcome counts as missing in both."""
+
+    @classmethod
+    def fit(cls, cohort: Cohort, basis: Basis, shared: SharedPredictors) -> "Recording":
+        block = cohort.block(0, _PAGE_ROWS, ())
+        rows = len(block.first)
+        models: list[_Model] = [("censored", places) for places in censored_apart(block)]
+        unrecorded = {}
+        for place, other in enumerate(block.others):
+            if len(other.excluded) > _FEW_EXCLUDED * rows:
+                models.append(("excluded", (place,)))
+            if _FEW_BLANK * rows < len(other.missing) < rows:
+                recorded = _marked(other.missing, rows) == 0
+                blank = [
+                    arm for arm in (~block.treated, block.treated) if arm.any() and not recorded[arm].any()
+                ]
+                if blank:
+                    unrecorded[place] = int(np.count_nonzero(blank[0] & block.first))
+                else:
+                    models.append(("missing", (place,)))
+
+        fitted = cls(shared, basis, {model: np.zeros((2, len(basis) + 1)) for model in models}, unrecorded)
+        count = -(-cohort.rows // _PAGE_ROWS)
+        for start, stop in pairwise(cohort.rows * at // count for at in range(count + 1)) if models else ():
+            page, block = fitted.on(cohort.read(start, stop)), cohort.block(start, stop, ())
+            for model, effects in fitted.effects.items():
+                checkpoints.check()
+                effects += floats(list(page.own_effects(model, block))) / count
+        return fitted
+
+    @property
+    def ends(self) -> list[Alike]:
+        """The groups of outcomes whose follow-up does not end with the main outcome's."""
+        return [places for label, places in self.effects if label == "censored"]
+
+    def on(self, rows: ModelRows) -> "Recorded":
+        return Recorded(self, rows, self.shared.on(rows))
+
+
+AS_RECORDED = Recording(NO_PREDICTORS, None, {}, {})
+
+
+@dataclass(frozen=True)
+class Recorded:
+    """What those models say of some rows."""
+
+    recording: Recording
+    rows: ModelRows
+    shared: Predictors
+
+    def chances(self, place: int) -> Floats | None:
+        """(arms, rows), if many are blank: the chance of a record."""
+        blank = self._log_odds("missing", place)
+        return None if blank is None else np.maximum(expit(-blank), _LEAST_CHANCE)
+
+    def shifts(self, place: int) -> Floats | None:
+        """If many are excluded: what being at risk adds to each row's log odds of treatment."""
+        excluded = self._log_odds("excluded", place)
+        if excluded is None:
+            return None
+        control, treated = np.maximum(expit(-excluded), _LEAST_CHANCE)
+        return log(treated / control).clip(-_MOST_SHIFT, _MOST_SHIFT)
+
+    @cached_property
+    def leaving(self) -> dict[Alike, Floats]:
+        """For each of the `ends`, each row's log hazard of it."""
+        by_arm = {places: self._predictors(("censored", places)) for places in self.recording.ends}
+        return {places: np.where(self.rows.treated, each[1], each[0]) for places, each in by_arm.items()}
+
+    def own_effects(self, model: _Model, block: Block) -> Iterator[Floats]:
+        """In each arm."""
+        label, places = model
+        other, rows = block.others[places[0]], len(block.first)
+        worth, exposure = np.ones(rows), np.ones(rows)
+        if label == "censored":
+            assert block.at_risk is not None
+            followed = End.of_other(other, block.at_risk).followed
+            exposure = np.fmax(followed.lived, SAME_TIME)
+            labels = floats((followed.ending == Ending.CENSORED) & ~np.isnan(followed.lived))
+        elif label == "missing":
+            labels, worth[other.excluded] = _marked(other.missing, rows), 0.0
+        else:
+            labels = _marked(other.excluded, rows)
+        link = "log" if label == "censored" else "logistic"
+        precisions = np.append(_INTERCEPT_PRECISION, np.full(len(self._columns.scales) - 1, _SLOPE_PRECISION))
+        for offsets, (own, sample, columns) in zip(
+            self.shared.by_arm(label, *places), self._arms, strict=True
+        ):
+            regression = Regression(labels[own], worth[own], link, precisions)
+            sample = replace(sample, exposure=exposure[own])
+            yield newton(sample, regression, columns, offsets[own]).effects if len(own) else 0 * precisions
+
+    @cached_property
+    def _arms(self) -> list[tuple[Places, Sample, OwnColumns]]:
+        """Each arm's rows."""
+        sample, columns = self._sample, self._columns
+        return [
+            (
+                own,
+                sample.with_codes(sample.codes[-1:, own]),
+                replace(columns, features=columns.features.take(own, axis=1)),
+            )
+            for own in map(np.flatnonzero, (~self.rows.treated, self.rows.treated))
+        ]
+
+    def _log_odds(self, label: Label, place: int) -> Floats | None:
+        return self._predictors((label, (place,))) if (label, (place,)) in self.recording.effects else None
+
+    def _predictors(self, model: _Model) -> Floats:
+        return self.shared.by_arm(model[0], *model[1]) + self._columns.predict(self.recording.effects[model])
+
+    @cached_property
+    def _sample(self) -> Sample:
+        return Sample.of_block(self.rows)
+
+    @cached_property
+    def _columns(self) -> OwnColumns:
+        basis = self.recording.basis
+        assert basis is not None
+        return OwnColumns.of(self._sample.features(basis), basis, np.zeros(self._sample.rows))
+
+
+def _marked(places: Places, rows: int) -> Floats:
+    marks = np.zeros(rows)
+    marks[places] = 1.0
+    return marks
