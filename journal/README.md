@@ -244,3 +244,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [doubts-that-matter](doubts-that-matter.md) | A doubt about a table matters only if it could change the answer |
 | [models-for-each-subgroup-column](models-for-each-subgroup-column.md) | Each subgroup's column gets models of its own (W72) |
 | [washouts-at-full-cost](washouts-at-full-cost.md) | A washout is charged as in 0.5.0 |
+| [subgroup-bridges](subgroup-bridges.md) | With proxies, each subgroup has bridges of its own (W53) |

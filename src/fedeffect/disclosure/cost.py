@@ -80,6 +80,9 @@ figures. journal/privacy-of-totals.md measures it. A further outcome's 0.04 is f
 _PROXIES = Cost(outcome=0.3, member=0.5, covariate=0.15)
 """The same of the proxies' moments, reckoned roughly from the least noise that they have."""
 
+_SUBGROUP_PROXIES = replace(_PROXIES, side=_PROXIES.member)
+"""The same of all the subgroups' own moments together."""
+
 _HISTORIES = Cost(modelled=2.0, covariate=0.05)
 """The same of an OMOP study's sparse models, for a reader who knows her whole history. The flags' shares tell
 1, and one step's gradient as much. The lasso's zeros are taken to hide what the further steps add."""
@@ -116,7 +119,8 @@ def _of_further_models(question: Question) -> Cost:
     # Her usual residuals in all the further outcomes' gradients tell at most as much as one event does.
     residuals = min(sum(1.0 if each.kind == "continuous" else 0.25 for each in other_outcomes(question)), 1.0)
     of_others = Cost(member=_GRADIENT, whole=_GRADIENT, covariate=_GRADIENT / FIRST_TERM) * residuals
-    return bridges + of_family * min(len(subgroup_families(question)), 2) + of_others
+    of_subgroups = _SUBGROUP_PROXIES * bool(question.proxies and question.subgroups)
+    return bridges + of_subgroups + of_family * min(len(subgroup_families(question)), 2) + of_others
 
 
 def charged(question: Question, cost: Cost) -> Cost:

@@ -19,6 +19,7 @@ from fedeffect.messages.learner.request import Request
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.proximal.moments import MomentPlan
+from fedeffect.messages.proximal.subgroups import bridging_layout
 from fedeffect.messages.request import Header, core_of, header_of
 from fedeffect.messages.score.census import census_layout
 from fedeffect.messages.score.effect_features import EffectFeatures
@@ -36,6 +37,8 @@ from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.support.caching import cached_property
 
+WEAK_PROXIES = 2
+"""In the array "lacks", in place of 1: a subgroup's proxies are too weak for bridges of its own."""
 MISCODED = 3
 """In the array "lacks", in place of 1: the site has the column, but it is unlike the other sites'."""
 
@@ -115,6 +118,8 @@ def sums_layout(request: Message) -> Layout:
     header = header_of(request)
     if header.step == "learn":
         return learner_request(request).layout
+    if header.bridging:
+        return bridging_layout(request)
     if header.step == "census" and header.totals and header.totals.is_rehearsal:
         return rehearsal_layout(header.totals)
     if header.step == "census":

@@ -52,6 +52,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """The places of the subgroups that the request's models read: see `learner/subgroup_models.py`."""
     fits_others: bool = False
     """In the learner's rounds: whether the models are the further outcomes', as in `learner/further.py`."""
+    bridging: bool = False
+    """In a Census: whether it takes only the subgroups' moments, as in `proximal/subgroups.py`."""
     totals: ScorePlan | None = None
     """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1

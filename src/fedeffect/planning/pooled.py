@@ -33,7 +33,7 @@ from fedeffect.messages.score.census import are_many_rows, is_well_predicted
 from fedeffect.messages.score.odds import may_be_uneven
 from fedeffect.planning.barred_subgroups import barred
 from fedeffect.planning.groups import groups_of
-from fedeffect.planning.proxies import network_moments
+from fedeffect.planning.proxies import network_moments, with_subgroup_moments
 from fedeffect.planning.rehearsed import rehearsed
 from fedeffect.planning.score_plan import Counted, score_plan
 from fedeffect.planning.step import Step
@@ -133,6 +133,8 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     if memory.fitting_others is not None:
         return _others_step(header, memory, further_fit.advance(memory.fitting_others, step.totals))
 
+    if header.bridging:
+        return _scoring(with_subgroup_moments(step.request, step.totals), memory)
     if header.indicators:
         last = dataclasses.replace(memory.further[-1], moments=network_moments(step.request, step.totals))
         return _first_learning(header, dataclasses.replace(memory, further=(*memory.further[:-1], last)))
@@ -175,7 +177,10 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         models = network_moments(step.request, step.totals).beside(models)
     models = subgroup_models.joined(models, {each.indicators: each.message() for each in further})
     header = replace(header, totals=plan, features=memory.models.features, method=METHOD)
-    return _scoring(header.request(models), dataclasses.replace(memory, counted_rows=counted))
+    memory = dataclasses.replace(memory, counted_rows=counted)
+    if header.question.proxies and header.question.subgroups:
+        return Step("census", replace(header, bridging=True).request(models), memo=to_message(memory, _MEMO))
+    return _scoring(header.request(models), memory)
 
 
 def _with_unnamed_values(header: Header) -> Header | None:

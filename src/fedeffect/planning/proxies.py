@@ -3,23 +3,51 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
-from fedeffect.messages.pooled import sums_layout
 from fedeffect.messages.proximal.moments import MomentPlan, Moments
+from fedeffect.messages.proximal.subgroups import Bridged, bridged_subgroups
 from fedeffect.messages.proximal.terms import CONSTANT
-from fedeffect.messages.sums import Total
+from fedeffect.messages.request import header_of, with_header
+from fedeffect.messages.score.sealed import subgroup_counts
+from fedeffect.messages.sums import Layout, Total
 from fedeffect.planning.score_plan import Counted
 
 _LEAST_SHARE = 0.05  # of the patients, at the sites that have both of two measures
 
 
 def network_moments(request: Message, totals: Sequence[Total]) -> Moments:
+    return _moments(MomentPlan.of(request), [each for each in totals if each.sums])
+
+
+def with_subgroup_moments(request: Message, totals: Sequence[Total]) -> Message:
+    """The request of a Census that took them, with those that opened."""
+    header = header_of(request)
+    assert header.totals is not None
+    populations, extended = [*header.totals.populations], request
+    for each in bridged_subgroups(request):
+        if opened := [_of_subgroup(each, batch) for batch in totals if each.name("proxy gram") in batch.sums]:
+            extended = _moments(each.plan, opened).beside(extended, each.subgroup)
+            populations[populations.index(each.whom)] = replace(each.whom, has_bridges=True)
+    plan = replace(header.totals, populations=tuple(populations))
+    return with_header(extended, replace(header, totals=plan, bridging=False))
+
+
+def _of_subgroup(bridged: Bridged, batch: Total) -> Total:
+    """As if the subgroup were the cohort."""
+    names = [part.name for part in bridged.plan.parts()]
+    sums, variances = (
+        {name: each[bridged.name(name)] for name in names} for each in (batch.sums, batch.variances)
+    )
+    return Total(batch.sites, batch.patients[list(subgroup_counts(bridged.subgroup)[:2])], sums, variances)
+
+
+def _moments(plan: MomentPlan, totals: Sequence[Total]) -> Moments:
     """Each mean is over the sites that have its measures."""
-    plan = MomentPlan.of(request)
     terms = plan.terms
-    counted = Counted(sums_layout(request), [each for each in totals if each.sums])
+    counted = Counted(Layout(plan.parts()), totals)
     gram = _symmetric(counted.sums("proxy gram"), terms.size)
 
     patients = np.maximum(counted.patients, 1.0)

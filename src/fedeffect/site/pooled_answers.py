@@ -41,14 +41,19 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.proximal.subgroups import Bridged, bridged_subgroups
 from fedeffect.messages.request import Header, core_of, header_of, with_header
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.messages.score.odds import odds_parts
+from fedeffect.messages.score.plan import ScorePlan
+from fedeffect.messages.score.sealed import subgroup_counts
+from fedeffect.messages.score.whole_subgroups import LEAST_INSIDE
+from fedeffect.messages.sums import ARMS
 from fedeffect.scoring.further.fitting import fitting_sums
 from fedeffect.scoring.further.predictors import SharedPredictors
 from fedeffect.scoring.further.recording import Recording, linear_basis
-from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts
+from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts, subgroup_parts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
@@ -114,6 +119,8 @@ def answer(
         )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
+        if header.bridging:
+            return _bridging(request, cohort)
         if header.step == "score" or (header.totals and header.totals.is_rehearsal):
             return _score(request, site, cohort, limits)
         further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
@@ -195,6 +202,13 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     for measure in asked.plan.subgroups():
         if measure.model_set is not None and not for_subgroups[measure.model_set]:
             arrays["lacks"][measure.whom.subgroup] = 1
+    subgroup_bridges: dict[int, SiteBridges] = {}
+    for each in bridged_subgroups(asked.message) if question.proxies else ():
+        if not arrays["lacks"][each.subgroup]:
+            try:
+                subgroup_bridges |= _subgroup_bridges(each, cohort, asked.plan)
+            except NotEstimable:
+                arrays["lacks"][each.subgroup] = pooled.WEAK_PROXIES
     own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
 
     bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
@@ -225,6 +239,7 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         bridges,
         recording,
         for_subgroups,
+        subgroup_bridges,
     )
     if asked.plan.is_rehearsal:
         return Draft(Message(), sums=vectors[0])
@@ -240,10 +255,39 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     return Draft(Message({}, arrays), cells, sums=sums)
 
 
+def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
+    """The cohort as this request's set of models reads it, and their fit."""
+    cohort = dataclasses.replace(cohort, indicators=header_of(request).indicators)
+    return cohort, _site_models(request, cohort)
+
+
+def _bridging(request: Message, cohort: _Rows) -> Draft:
+    """A subgroup for which the site has no sound column gets nothing from it."""
+    sums = pooled.sums_layout(request)
+    counts, parts = np.zeros(sums.counts), {each.name: np.zeros(each.shape) for each in sums.parts}
+    counts[list(ARMS)] = cohort.encoded.census.patients
+    lacks = _lacks(cohort.question, cohort)
+    for each in bridged_subgroups(request):
+        if not lacks[each.subgroup]:
+            counts[list(subgroup_counts(each.subgroup))], its = subgroup_parts(
+                each, *_under(each.request, cohort)
+            )
+            parts |= its
+    return Draft(Message(), sums=sums.pack(counts, parts))
+
+
+def _subgroup_bridges(bridged: Bridged, cohort: _Rows, plan: ScorePlan) -> dict[int, SiteBridges]:
+    """Raises NotEstimable if its proxies are too weak. With next to nobody outside, it takes the cohort's."""
+    if bridged.whom.has_bridges:
+        return {bridged.subgroup: SiteBridges.fit(bridged.request, *_under(bridged.request, cohort), bridged)}
+    if sum(bridged.whom.rows) < LEAST_INSIDE * sum(plan.populations[0].rows):
+        raise NotEstimable("The subgroup has too few patients for bridges.")
+    return {}
+
+
 def _subgroup_models(request: Message, cohort: _Rows) -> SubgroupModels | None:
     """None if the proxies are too weak once the subgroups are known, as where one of them is a proxy."""
-    cohort = dataclasses.replace(cohort, indicators=header_of(request).indicators)
-    models = _site_models(request, cohort)
+    cohort, models = _under(request, cohort)
     try:
         bridges = SiteBridges.fit(request, cohort, models) if cohort.question.proxies else None
     except NotEstimable:

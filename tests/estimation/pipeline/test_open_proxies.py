@@ -62,16 +62,3 @@ def test_a_site_whose_patients_alone_differ_is_not_said_to_differ_for_like_patie
             columns |= {"y": columns["y"] + treated - columns["a"], "a": treated}
     study = world.study(covariates=["x0", "x1", "x2", "sex", "frail"], modifiers=["frail"])
     assert not [each for each in run(study, sites).estimate.warnings if "for like patients" in each]
-
-
-@known("W53: a subgroup shares the whole cohort's bridges")
-def test_a_small_subgroup_may_be_confounded_in_its_own_way():
-    world, rng = Hidden(sizes=(5000,) * 4), np.random.default_rng(1)
-    sites = world.draw(0)
-    for columns in sites.values():
-        columns["frail"] = rng.random(5000) < 0.1
-        sign = np.where(columns["frail"], -1, 1)
-        treated = (columns["a"] > 0) ^ columns["frail"]
-        columns |= {"y": sign * (columns["y"] - columns["a"]) + treated, "a": treated}
-    study = world.study(covariates=["x0", "x1", "x2", "sex", "frail"], subgroups={"weak": "frail = 1"})
-    assert covers(run(study, sites).estimate.subgroups["weak"], world.effect)

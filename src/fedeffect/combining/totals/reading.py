@@ -76,7 +76,8 @@ class Reading:
             bias = self._bias_in(measure, f"evidence {measure.name}") + self._unlearned_bias(measure)
         else:
             scaling = self.encoding.outcome
-            bias = self._bias_in(measure, f"evidence {measure.name}") if measure.is_restated else whole.bias
+            has_own = measure.is_restated or measure.whom.has_bridges
+            bias = self._bias_in(measure, f"evidence {measure.name}") if has_own else whole.bias
             bias += self.by_other_subgroups(measure)
         allowances = below + max(-bias, 0.0), above + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)

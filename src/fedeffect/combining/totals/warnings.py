@@ -1,6 +1,7 @@
 """The sentences that a reader must see beside the headline."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from itertools import compress
 from statistics import median_low
 
 from msgspec import UNSET
@@ -10,6 +11,7 @@ from fedeffect.combining.totals.attrition import unassigned
 from fedeffect.combining.totals.limits import bounds_warnings, row_warnings
 from fedeffect.combining.totals.network import Network
 from fedeffect.exact.maths import total
+from fedeffect.messages.pooled import WEAK_PROXIES
 from fedeffect.study.model import Question
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.spelling import some_of
@@ -48,7 +50,18 @@ def warnings(
     yield from (check.sentence for check in checks if check.verdict == "fail")
     yield from calibration(spanned)
     yield from failed_at_sites(sites, checks, lambda where: _holds_much(network, where))
-    yield from _partial(network, omissions)
+    weak = _with_weak_proxies(network)
+    for part, where in weak.items():
+        at_sites = "has no effect" if len(where) == len(network.sites) else f"leaves out {names_of(where)}"
+        yield f"{part} {at_sites}: it has too few patients, or too weak proxies, to remove confounding."
+    yield from _partial(network, [each for each in omissions if each.sites != weak.get(each.part)])
+
+
+def _with_weak_proxies(network: Network) -> dict[str, tuple[str, ...]]:
+    """The sites at which a subgroup could have no bridges, by its part of the result."""
+    names = enumerate(sorted(network.request.question.subgroups))
+    sites = {name: tuple(compress(network.sites, network.lacks[:, at] == WEAK_PROXIES)) for at, name in names}
+    return {f"subgroups.{name}": where for name, where in sites.items() if where}
 
 
 def _holds_much(network: Network, sites: Sequence[str]) -> bool:

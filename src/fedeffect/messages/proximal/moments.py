@@ -17,7 +17,7 @@ from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.proximal.terms import CONSTANT, KINDS, Terms
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.census import NOISE
-from fedeffect.messages.score.plan import FURTHEST, SAMPLING_SHARE
+from fedeffect.messages.score.plan import FURTHEST, SAMPLING_SHARE, PopulationPlan
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
 
@@ -47,13 +47,17 @@ class Moments:
         means = np.pad(gram / max(gram[CONSTANT, CONSTANT], 1.0), (0, terms.size - terms.linear))
         return cls(means[None], np.zeros((1, terms.size)), floats([max(rows, 1.0)]))
 
-    def beside(self, models: Message) -> Message:
-        own = to_message(self, "proxy_moments")
+    def beside(self, models: Message, subgroup: int | None = None) -> Message:
+        own = to_message(self, _key(subgroup))
         return Message({**models.meta, **own.meta}, {**models.arrays, **own.arrays})
 
     @classmethod
-    def of(cls, request: Message) -> "Moments":
-        return from_message(request, "proxy_moments", cls)
+    def of(cls, request: Message, subgroup: int | None = None) -> "Moments":
+        return from_message(request, _key(subgroup), cls)
+
+
+def _key(subgroup: int | None) -> str:
+    return "proxy_moments" if subgroup is None else f"proxy_moments_{subgroup}"
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,12 +69,14 @@ class MomentPlan:
 
     @staticmethod
     @lru_cache(maxsize=4)
-    def of(request: Message) -> "MomentPlan":
+    def of(request: Message, subgroup: PopulationPlan | None = None) -> "MomentPlan":
         """It has as many kinds of term as fit under noise that the sampling error allows."""
         header = header_of(request)
         assert header.encoding is not None
         models = SharedModels.of(request)
         rows = np.maximum(models.rows * floats([1 - models.treated_share, models.treated_share]), 1.0)
+        if subgroup:
+            rows = np.minimum(rows, subgroup.rows)
         measures = Measures(header.question, header.encoding).all
         room = FURTHEST * _NOISE_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
         for kinds in range(len(KINDS), 1, -1):

@@ -12,7 +12,7 @@ from fedeffect.messages.score.sealed import COMPETING, EVENTS, EXPOSED, subgroup
 from fedeffect.messages.sums import ARMS, Total
 
 _MOST_OUTSIDE = 21  # patients: as many as the default floor could keep closed in one arm
-_LEAST_INSIDE = 0.8  # of each arm
+LEAST_INSIDE = 0.8  # of each arm
 
 
 def with_whole_subgroups(plan: ScorePlan, found: Total) -> Total:
@@ -22,7 +22,7 @@ def with_whole_subgroups(plan: ScorePlan, found: Total) -> Total:
         if subgroup is None or f"means {measure.name}" in sums:
             continue
         inside, outside = found.patients[list(subgroup_counts(subgroup))].reshape(2, 2)
-        if total(outside) < _MOST_OUTSIDE and (inside >= _LEAST_INSIDE * found.patients[list(ARMS)]).all():
+        if total(outside) < _MOST_OUTSIDE and (inside >= LEAST_INSIDE * found.patients[list(ARMS)]).all():
             sums |= _of_the_headline(measure, found.sums, are_variances=False)
             variances |= _of_the_headline(measure, found.variances, are_variances=True)
     return replace(found, sums=sums, variances=variances)

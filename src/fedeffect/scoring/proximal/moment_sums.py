@@ -15,6 +15,7 @@ from fedeffect.messages.proximal.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.scoring.proximal.expansion import Expansion, in_own_arm
 from fedeffect.scoring.totals.weighted import Named, added
+from fedeffect.study.conditions import Mask
 
 FOLDS = 6
 _BLOCK_ROWS = 8192
@@ -34,14 +35,20 @@ class MomentSums:
     gap: Floats
     squared_weights: Floats
     patients: Floats
+    outside: Floats
+    """The patients who are not in the subgroup, if it is of one."""
 
     @classmethod
-    def of(cls, expansion: Expansion, cohort: Cohort, models: SiteFit, room: float) -> "MomentSums":
+    def of(
+        cls, expansion: Expansion, cohort: Cohort, models: SiteFit, room: float, subgroup: int | None = None
+    ) -> "MomentSums":
         """A patient may move them `room` times as far as the noise on the network's sums allows."""
 
         def of_block(start: int, stop: int) -> Named:
             fitted = models.predict(cohort.read(start, stop))
-            return _block_sums(expansion, cohort.block(start, stop), fitted, room)
+            block = cohort.block(start, stop)
+            inside = np.ones_like(block.first) if subgroup is None else block.subgroups[subgroup]
+            return _block_sums(expansion, block, inside, fitted, room)
 
         sums = added(blocks.each_block(of_block, _spans(cohort), cohort.workspace))
         whole = {name: each / (_UNIT * _UNIT) for name, each in sums.items()}
@@ -49,7 +56,12 @@ class MomentSums:
         together = expansion.together[:, terms.owner[:, None], terms.owner]
         even = whole["even"] / together[:, : terms.linear, : terms.linear]
         return cls(
-            whole["gram"] / together, even, whole["gap"], whole["squared weights"], floats(sums["patients"])
+            whole["gram"] / together,
+            even,
+            whole["gap"],
+            whole["squared weights"],
+            floats(sums["patients"]),
+            floats(sums["outside"]),
         )
 
     def parts(self, expansion: Expansion) -> dict[str, Floats]:
@@ -89,7 +101,7 @@ def _spans(cohort: Cohort) -> list[blocks.Span]:
     return list(zip(firsts, [*firsts[1:], stop], strict=True))
 
 
-def _block_sums(expansion: Expansion, block: Block, fitted: Fitted, room: float) -> Named:
+def _block_sums(expansion: Expansion, block: Block, inside: Mask, fitted: Fitted, room: float) -> Named:
     """Every product of matrices here is of whole numbers, and small enough to be exact in any order."""
     plan = expansion.plan
     rows = expansion(block, fitted)
@@ -115,17 +127,20 @@ def _block_sums(expansion: Expansion, block: Block, fitted: Fitted, room: float)
     gaps = np.rint(gaps * _kept(block, sizes, room * FURTHEST) * (_UNIT * _UNIT)).astype(np.int64)
 
     size = plan.terms.size
-    shapes = {"gram": (size, size), "gap": (size,), "squared weights": (), "patients": ()}
+    shapes = {"gram": (size, size), "gap": (size,), "squared weights": (), "patients": (), "outside": ()}
     shapes["even"] = (plan.terms.linear, plan.terms.linear)
     sums = {name: np.zeros((FOLDS, 2, *shape), np.int64) for name, shape in shapes.items()}
     for fold, arm in np.ndindex(FOLDS, 2):
-        in_fold = folds_of(block) == fold
+        in_fold = inside & (folds_of(block) == fold)
         chosen = in_fold & arms[arm]
         for name, whole in (("gram", factors[:, chosen]), ("even", even_factors[:, chosen])):
             sums[name][fold, arm] = whole @ whole.T
         sums["gap"][fold, arm] = gaps[arm][:, in_fold].sum(axis=1)
         sums["squared weights"][fold, arm] = limited[chosen] @ limited[chosen]
         sums["patients"][fold, arm] = np.count_nonzero(chosen & block.first)
+        sums["outside"][fold, arm] = np.count_nonzero(
+            ~inside & arms[arm] & block.first & (folds_of(block) == fold)
+        )
     return sums
 
 

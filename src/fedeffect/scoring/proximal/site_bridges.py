@@ -20,6 +20,7 @@ from fedeffect.messages.proximal import bridges
 from fedeffect.messages.proximal.bridges import Bridges
 from fedeffect.messages.proximal.findings import Findings
 from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
+from fedeffect.messages.proximal.subgroups import Bridged
 from fedeffect.messages.proximal.terms import Sides
 from fedeffect.messages.score.plan import LEAST_NOISE, OutcomePlan
 from fedeffect.scoring.proximal.confounding import Confounding
@@ -43,6 +44,14 @@ def moment_parts(request: Message, cohort: Cohort, models: SiteFit) -> dict[str,
     return MomentSums.of(expansion, cohort, models, 1.0).parts(expansion)
 
 
+def subgroup_parts(bridged: Bridged, cohort: Cohort, models: SiteFit) -> tuple[Floats, dict[str, Floats]]:
+    """The same for one subgroup, after each arm's patients inside it and outside."""
+    expansion = _expansion(bridged.request, cohort, models, bridged)
+    sums = MomentSums.of(expansion, cohort, models, 1.0, bridged.subgroup)
+    counts = np.append(total(sums.patients, 0), total(sums.outside, 0))
+    return counts, {bridged.name(name): each for name, each in sums.parts(expansion).items()}
+
+
 @dataclass(frozen=True)
 class SiteBridges:
     expansion: Expansion
@@ -55,17 +64,21 @@ class SiteBridges:
     """The share of the way to its own bridges that the site's step did not go."""
     further: float
     """`Findings.further` for the moments that it started from, in the outcome's standardised units."""
-    confounding: Confounding
+    confounding: Confounding | None
+    """By which sites are compared, so a subgroup has none."""
 
     @classmethod
-    def fit(cls, request: Message, cohort: Cohort, models: SiteFit) -> "SiteBridges":
+    def fit(
+        cls, request: Message, cohort: Cohort, models: SiteFit, bridged: Bridged | None = None
+    ) -> "SiteBridges":
         """Raises NotEstimable if the proxies are too weak, which never depends on an outcome's value."""
-        expansion = _expansion(request, cohort, models)
+        subgroup = bridged.subgroup if bridged else None
+        expansion = _expansion(request, cohort, models, bridged)
         terms = expansion.plan.terms
         linear = terms.sides(1, expansion.usable)
-        sums = MomentSums.of(expansion, cohort, models, _OWN_ROOM)
+        sums = MomentSums.of(expansion, cohort, models, _OWN_ROOM, subgroup)
         own = sums.moments(terms, held_out=False)
-        moments = _starting_moments(expansion.plan, Moments.of(request), own, linear)
+        moments = _starting_moments(expansion.plan, Moments.of(request, subgroup), own, linear)
         start = bridges.solve(moments, terms, expansion.usable)
         strength = float(bridges.strengths(own, linear).min())
         sides = terms.afforded(strength, expansion.usable)
@@ -76,7 +89,8 @@ class SiteBridges:
         further = Findings.of(moments, expansion.plan).further * float(expansion.scales[0])
         faint = bridges.two_stage_influence(start, moments, linear, expansion.plan)
         coarse = bridges.coarser(moments, terms, expansion.usable)
-        return cls(expansion, coarse, start, by_fold, faint, borrowed, further, Confounding.of(request))
+        confounding = None if bridged else Confounding.of(request)
+        return cls(expansion, coarse, start, by_fold, faint, borrowed, further, confounding)
 
     def scores(
         self, outcome: OutcomePlan, block: Block, fitted: Fitted, plain: Modelled
@@ -102,9 +116,8 @@ class SiteBridges:
         evidence[-1] += self.borrowed * move_from(before)
         by_finer_terms = move_from(coarse) - move_from(before)
         evidence[-1] += (self.further + by_finer_terms) / further_move(np.ones(1), np.zeros(1))
-        return replace(
-            fitted, evidence=evidence, expected=fitted.expected - self.confounding(fitted, rows)
-        ), after
+        expected = fitted.expected - (self.confounding(fitted, rows) if self.confounding else 0.0)
+        return replace(fitted, evidence=evidence, expected=expected), after
 
     def _scores(
         self, chosen: Bridges, outcome: OutcomePlan, block: Block, rows: BridgeRows, plain: Modelled
@@ -141,8 +154,11 @@ class SiteBridges:
         return parts
 
 
-def _expansion(request: Message, cohort: Cohort, models: SiteFit) -> Expansion:
-    expansion = Expansion(MomentPlan.of(request), residual_scales(SharedModels.of(request)), cohort, models)
+def _expansion(
+    request: Message, cohort: Cohort, models: SiteFit, bridged: Bridged | None = None
+) -> Expansion:
+    plan = bridged.plan if bridged else MomentPlan.of(request)
+    expansion = Expansion(plan, residual_scales(SharedModels.of(request)), cohort, models)
     linear = expansion.plan.terms.sides(1, expansion.usable)
     if not len(linear.instruments) or not len(linear.regressors):
         side = "outcome" if len(linear.instruments) else "treatment"

@@ -1,9 +1,11 @@
 """The covariance of two subgroups' effects, which comes from the patients who are in both."""
 
-from collections.abc import Mapping
+from collections.abc import Sequence
+from functools import cache
 from itertools import combinations
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Block
 from fedeffect.exact import whole
@@ -23,20 +25,22 @@ def _gain(plan: ScorePlan) -> float:
     return whole.GRAM_LIMIT / min(furthest, _LARGEST * usual)
 
 
-def shared_sums(
-    plan: ScorePlan, block: Block, by_models: Mapping[int | None, tuple[WeightedRows, Modelled]]
-) -> Whole:
-    """The rows come under each `Measure.model_set`."""
+def shared_sums(plan: ScorePlan, block: Block, scored: Sequence[tuple[WeightedRows, Modelled]]) -> Whole:
+    """The rows come as each subgroup's models score them."""
     gain = _gain(plan)
     furthest = floats([[measure.furthest.max()] for measure in plan.subgroups()])
     most = np.minimum(furthest * gain, whole.GRAM_LIMIT).astype(np.int16)
-    everyone = by_models[None][0]
-    errors = floats(
-        [rows.weights * outcome.recorded * outcome.residual for rows, outcome in by_models.values()]
-    )
-    errors *= everyone.of_own_arm(floats([-gain, gain]))
-    steps = np.rint(errors.clip(-whole.GRAM_LIMIT, whole.GRAM_LIMIT)).astype(np.int16)
-    steps = steps[[[*by_models].index(measure.model_set) for measure in plan.subgroups()]]
+    everyone = scored[0][0]
+    signed_gain = everyone.of_own_arm(floats([-gain, gain]))
+
+    @cache
+    def steps_of(first: int) -> NDArray[np.int16]:
+        rows, outcome = scored[first]
+        errors = rows.weights * outcome.recorded * outcome.residual * signed_gain
+        return np.rint(errors.clip(-whole.GRAM_LIMIT, whole.GRAM_LIMIT)).astype(np.int16)
+
+    outcomes = [id(outcome) for _, outcome in scored]  # most subgroups share theirs
+    steps = np.array([steps_of(outcomes.index(each)) for each in outcomes])
     by_subgroup = everyone.by_patient(block.subgroups * steps).clip(-most, most)
     return whole.gram(by_subgroup.astype(np.int16, copy=False))[np.triu_indices(len(most), 1)]
 

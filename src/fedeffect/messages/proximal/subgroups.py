@@ -1,0 +1,61 @@
+"""A subgroup's own bridges, since the hidden confounder may act on its patients in another way.
+
+Once the Census has given each subgroup's size, one more Census takes its moments, as if it were the cohort.
+"""
+
+import math
+from dataclasses import dataclass, replace
+from functools import lru_cache
+
+import numpy as np
+
+from fedeffect.exact.maths import floats
+from fedeffect.exact.message import Message
+from fedeffect.messages.learner import subgroup_models
+from fedeffect.messages.proximal.moments import MomentPlan
+from fedeffect.messages.request import header_of
+from fedeffect.messages.score.census import NOISE
+from fedeffect.messages.score.plan import PopulationPlan
+from fedeffect.messages.score.sealed import part, subgroup_counts
+from fedeffect.messages.sums import Layout, Part
+
+
+@dataclass(frozen=True)
+class Bridged:
+    """A subgroup, and the request with the models that score it."""
+
+    subgroup: int
+    whom: PopulationPlan
+    request: Message
+
+    @property
+    def plan(self) -> MomentPlan:
+        return MomentPlan.of(self.request, self.whom)
+
+    def name(self, of_part: str) -> str:
+        return f"{of_part} {self.subgroup}"
+
+
+@lru_cache(maxsize=2)
+def bridged_subgroups(request: Message) -> tuple[Bridged, ...]:
+    plan = header_of(request).totals
+    assert plan is not None
+    headline, *model_sets = subgroup_models.separated(request)
+    return tuple(
+        Bridged(subgroup, each.whom, headline if each.model_set is None else model_sets[each.model_set])
+        for subgroup, each in enumerate(plan.subgroups())
+        if not each.whom.is_barred
+    )
+
+
+def bridging_layout(request: Message) -> Layout:
+    """The subgroups share one allowance of privacy. Each opens only with enough patients inside and out."""
+    bridged = bridged_subgroups(request)
+    sharing = math.sqrt(max(len(bridged), 1))
+
+    def of_subgroup(each: Bridged, whole: Part) -> Part:
+        noise = np.broadcast_to(sharing * floats(whole.noise), whole.shape)
+        return replace(part(each.name(whole.name), noise), needs=subgroup_counts(each.subgroup))
+
+    parts = tuple(of_subgroup(each, whole) for each in bridged for whole in each.plan.parts())
+    return Layout(parts, subgroup_counts(len(header_of(request).question.subgroups))[0], NOISE * sharing)
