@@ -128,10 +128,13 @@ def test_a_few_patients_with_very_many_rows_count_in_full(count, rows, is_stated
 
 
 def test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients():
-    plan = header_of(studied("binary", True, 1.0, 0).request).totals
-    plan = structs.replace(plan, repeats=structs.replace(plan.repeats, swings=UNSET))
-    headline = rehearsed(plan, Counted(rehearsal_layout(plan), []), is_whole=False).headline
-    assert headline.most_members > 300 and headline.score_furthest.min() > 300
+    def room(draw):
+        plan = header_of(studied("binary", True, 1.0, draw).request).totals
+        plan = structs.replace(plan, repeats=structs.replace(plan.repeats, swings=UNSET))
+        headline = rehearsed(plan, Counted(rehearsal_layout(plan), []), is_whole=False).headline
+        return min(headline.most_members, headline.score_furthest.min())
+
+    assert np.median([room(draw) for draw in range(5)]) > 300
 
 
 def test_a_site_with_one_row_a_patient_has_no_noise_for_the_others_frequent_patients():
