@@ -12,13 +12,15 @@ from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.cohort.provenance import read_provenance
 from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.site.access.policy import open_policy
+from fedeffect.site.omop.check import check_omop
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.reasons import REASONS, in_words
 from fedeffect.study.parse import parse_study
 from tests.omop import hospitals, spoilt
 from tests.omop import records as cdm
 from tests.omop.spoilt import DOUBTED, STUDY
-from tests.omop.test_accounts import causes_of, compiled, figures, request_for, vetted
+from tests.omop.test_accounts import causes_of, compiled, figures, request_for, sound, vetted
 
 LOCAL = 2_000_000_001
 
@@ -161,6 +163,49 @@ def test_the_study_may_say_what_a_local_id_is_called(tmp_path):
     assert {site.status for site in with_local_outcome(tmp_path, names, names=names)} == {"included"}
     with pytest.raises(Unusable, match="not among the set's `names`"):
         with_local_outcome(tmp_path, ["Dermatitis"], names=names)
+
+
+@pytest.mark.parametrize("cohort", ["creatinine > 1.0", "creatinine > 1.0 OR creatinine IS NULL"])
+def test_values_on_another_scale_than_their_unit_says_leave_the_site_out(tmp_path, cohort):
+    document = STUDY | {"cohort": cohort, "secondary_outcomes": []}
+    molar = spoilt.change(spoilt.TESTS, spoilt.of(spoilt.CREATININE), value="value * 88.4")
+    tables = {
+        "molar": compiled(tmp_path, (molar, 1), document=document),
+        "sound": compiled(tmp_path, seed=1, document=document),
+    }
+    odd, usual = run_study(parse_study(document), tables).estimate.sites
+    assert (odd.status, usual.status) == ("not_estimable", "included")
+    assert "'creatinine'" in odd.reason and 'accept = ["other scales"]' in odd.reason
+    accepting = Source(path=str(tmp_path / "cdm-0"), accept=("other scales",))
+    tables["molar"] = cdm.compiled(accepting, tmp_path, document)
+    assert {site.status for site in run_study(parse_study(document), tables).estimate.sites} == {"included"}
+
+
+def test_site_check_counts_what_was_mapped_and_what_cannot_be(tmp_path):
+    ways = [
+        (spoilt.SETTLED["retired drugs"], 1),
+        (DOUBTED["unplaced concepts"][0], 1),
+        (spoilt.change(spoilt.TESTS, "day > 19358", concept=0), 1),
+        (DOUBTED["blank ends"][0], 1),
+        (DOUBTED["undated periods"][0], 1),
+        (DOUBTED["unknown sexes"][0], 1),
+        (DOUBTED["late births"][0], 1),
+    ]
+    compiled(tmp_path, *ways)
+    found = check_omop(Source(path=str(tmp_path / "cdm-0")), open_policy(), tmp_path)
+    said = "\n".join(f"{each.severity} {each.column}: {each.message}" for each in found)
+    tables = sound(0)
+    rashes = len(tables[spoilt.CONDITIONS].query(spoilt.of(spoilt.RASH)))
+    for expected in (
+        f"maps from a retired or a source concept: {len(tables[spoilt.DRUGS]):,}.",
+        f"condition_occurrence: Records whose concept is not standard, and maps to none: {rashes:,}.",
+        "In 2023, 99.",
+        f"Visits with no usable end date, which last for one day: {len(tables[spoilt.VISITS]):,}.",
+        "warning observation_period: Periods that start on a date which may stand for unknown: 3,000.",
+        "warning person: People who are neither female nor male, whose sex is read as blank: 3,000.",
+        "condition_occurrence: Records from before the year of birth",
+    ):
+        assert expected in said
 
 
 def test_a_result_lists_each_sets_records_and_warns_of_those_that_no_one_can_place(tmp_path):

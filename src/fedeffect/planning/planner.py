@@ -13,7 +13,7 @@ from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.cohort.provenance import homes_of_sets, usual_names, usual_outcomes
 from fedeffect.messages.request import Header, header_of
 from fedeffect.planning import pooled
-from fedeffect.planning.cohort.agreed_conventions import agree_conventions
+from fedeffect.planning.cohort.agreed_conventions import agree_conventions, units_of_lookbacks
 from fedeffect.planning.cohort.consensus import AgreedColumns
 from fedeffect.planning.cohort.dated import dated_covariates
 from fedeffect.planning.cohort.declared import as_read, for_requests
@@ -113,6 +113,8 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         header = replace(header, usual_outcomes=usual_outcomes(question, summaries.values()))
         header = replace(header, homes=homes_of_sets(question, summaries.values()))
         header = replace(header, local_names=usual_names(question, summaries.values()))
+        units = units_of_lookbacks(question, [summaries[site] for site in sorted(summaries)])
+        standing = replace(standing, conventions=tuple(units))
         question, read, unheard = with_common_measurements(question, read, summaries, unheard)
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}

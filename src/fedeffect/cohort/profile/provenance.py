@@ -7,13 +7,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.cohort.profile.tallying import descriptions
 from fedeffect.cohort.vetting.unrecorded_outcomes import are_common, unrecorded_outcomes, weighty_doubts
 from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
+from fedeffect.exact.maths import coarse
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages import layout
 from fedeffect.messages.cohort import provenance
+from fedeffect.messages.cohort.description import Kind
 from fedeffect.messages.gaps import halvings
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
@@ -26,6 +29,7 @@ from fedeffect.study.omop.events import DOMAINS, CohortTable, Provenance
 from fedeffect.study.omop.reasons import REASONS
 
 _PERCENT_STEP = 10
+_LEAST_VALUES, _SCALE_BITS = 100, 3  # of a lookback whose scale is told, and in each figure
 _ACCOUNT_COST = 0.02
 """Of mu squared, for a patient who is counted once in each of a group of concept sets."""
 _BETWEEN_STEPS = (provenance.STEPS[:-1] + provenance.STEPS[1:]) / 2
@@ -73,6 +77,8 @@ def with_provenance(
             arrays["omop_homes"][sets.index(home.concept_set)] |= is_home << DOMAINS.index(home.domain)
     _state_outcomes(arrays, header, stated, limits)
     _state_account(arrays, header, stated, limits)
+    if header.step == "profile":
+        _state_scales(arrays, question, table, limits)
     _state_sight(arrays, SparseModel.of(request), stated, limits)
     return replace(draft, summary=Message({}, {**draft.summary.arrays, **arrays}))
 
@@ -132,6 +138,16 @@ def _state_account(
         arrays["omop_weighty"][rows[doubt.concept_set]] |= 1 << reasons[doubt.reason]
     for name, names in stated.local_names.items():
         arrays["omop_local_names"][rows[name]] = provenance.mark_of_names(names)
+
+
+def _state_scales(
+    arrays: dict[str, NDArray[Any]], question: Question, table: CohortTable, limits: Limits
+) -> None:
+    """Of all who have a day 0, described as a flat table's column is when it is registered."""
+    latest = provenance.latest_values(question)
+    for column, own in descriptions(table, latest, limits).items():
+        if own.kind == Kind.NUMBER and own.filled >= _LEAST_VALUES:
+            arrays["omop_scales"][latest.index(column)] = coarse([own.centre, own.spread], _SCALE_BITS)
 
 
 def _state_sight(

@@ -8,9 +8,10 @@ from collections.abc import Collection, Iterator
 from functools import lru_cache
 from typing import Any, cast
 
+from fedeffect.cohort.profile.tallying import own_description
 from fedeffect.cohort.vetting.inquiry import ADJUSTED
 from fedeffect.disclosure.decisions import always_enough, are_enough, is_enough
-from fedeffect.messages.cohort.conventions import SURELY_EXPECTED
+from fedeffect.messages.cohort.conventions import SURELY_EXPECTED, Units
 from fedeffect.messages.cohort.provenance import mark_of_names
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
@@ -112,6 +113,16 @@ def _lost(header: Header, stated: Provenance, limits: Limits) -> dict[tuple[str 
     return causes
 
 
+def _rescaled(header: Header, table: CohortTable, limits: Limits) -> dict[tuple[str | None, str | None], str]:
+    """The lookbacks that seem to be in other units, by the test that a flat table's columns get."""
+    return {
+        (None, each.column): in_words("other scales")
+        for each in header.conventions
+        if isinstance(each, Units) and each.column in table.kinds and not table.provenance.accepts_scales
+        if each.doubt(own_description(table, each.column, limits))
+    }
+
+
 def _check_cohort(question: Question, lost: dict[tuple[str | None, str | None], str]) -> None:
     design = design_of(question)
     read = {column for _, column in uses(question)} - {*design.outcomes, *map(days_to, design.outcomes)}
@@ -130,7 +141,7 @@ def as_recorded(header: Header, table: CohortTable, limits: Limits) -> CohortTab
     main = header.question.outcome
     if main in causes:
         raise NotEstimable(f"The site does not record the outcome {main!r} in full: {causes[main]}.")
-    if lost := _lost(header, table.provenance, limits):
+    if lost := _lost(header, table.provenance, limits) | _rescaled(header, table, limits):
         _check_cohort(header.question, lost)
     return cast(CohortTable, _WithoutOutcomes(table, causes)) if causes else table
 

@@ -86,6 +86,7 @@ def compile_cohort(
             homes=tuple(accounts.find_homes(design, resolved, struck)),
             set_people={name: people for name, (people, _) in recorded.items()},
             doubts=doubts,
+            accepts_scales="other scales" in source.accept,
             local_names=resolved.local_names,
         )
     checked.write(folder / "members", resolved.members.values())

@@ -51,7 +51,8 @@ def records_of(tables: Tables, domain: Domain, among: Among | None, *, is_kept: 
         former = f"SELECT stored FROM meanings WHERE standard IN ({among.query})"
         among = Among("concept", f"({among.query}) UNION {former}")
     rows = (tables.read if is_kept else tables.scan)(cdm.EVENTS[domain], among)
-    return f"""(SELECT events.* REPLACE (coalesce(standard, concept, 0) AS concept) FROM {rows} events
+    return f"""(SELECT events.* REPLACE (coalesce(standard, concept, 0) AS concept),
+        standard IS NOT NULL AS is_mapped_anew FROM {rows} events
         LEFT JOIN meanings ON stored = coalesce(concept, 0)
             AND meanings.source = coalesce(events.source, 0))"""
 
@@ -69,6 +70,17 @@ def prepare(engine: Engine, tables: Tables, domains: Iterable[Domain]) -> dict[D
     fillers = "".join(f" OR day = {day}" for day in found.fillers)
     engine.run(f"CREATE TEMP MACRO is_undated(day) AS is_usual_filler(day){fillers}")
     return dict(found.unplaced)
+
+
+def describe_people(engine: Engine, tables: Tables, among: Among) -> None:
+    """Leaves the table `persons (person, born, births, sex)`. Repeated rows give the least of each value."""
+    engine.run(
+        f"""CREATE TEMP TABLE persons AS SELECT person, min(born) AS born, count(DISTINCT born) AS births,
+            min(coalesce(standard, sex)) FILTER (list_contains($sexes, coalesce(standard, sex))) AS sex
+        FROM {tables.read(cdm.PERSON, among)} LEFT JOIN meanings ON stored = sex AND source = 0
+        GROUP BY person""",
+        sexes=list(cdm.SEX_CONCEPTS),
+    )
 
 
 def state_of(tables: Tables, domains: Iterable[Domain]) -> str:

@@ -14,10 +14,10 @@ from fedeffect.data.omop.history import WINDOW_BITS
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import Witnesses, find_outages
 from fedeffect.data.omop.periods import observe
-from fedeffect.data.omop.standard import prepare, records_of
+from fedeffect.data.omop.standard import describe_people, prepare, records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
-from fedeffect.study.omop.events import CORE_DOMAINS
+from fedeffect.study.omop.events import CORE_DOMAINS, Domain
 
 SAMPLED_PEOPLE = 50_000
 """A judgement: enough to count a concept that one patient in 1,000 has, and few enough to take seconds."""
@@ -27,7 +27,7 @@ _ONE_IN = 40
 _SAMPLED = Among("person", "SELECT person FROM sampled")
 _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
 _PERSON_BYTES = 5120  # about 300 records, before they are compressed
-_MANY_UNMAPPED = 0.1  # a judgement
+_MANY, _LEAST_IN_A_YEAR = 0.1, 100  # a share, and a number of records; judgements
 _CORE_TABLES = {cdm.EVENTS[domain].name for domain in CORE_DOMAINS}
 
 
@@ -134,7 +134,7 @@ def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -
 
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     """What may spoil a study, and what the compiler settles by a rule. The sample must have been drawn."""
-    prepare(engine, tables, access.domains)
+    unplaced = prepare(engine, tables, access.domains)
     missing = {
         cdm.DEATH.name: "Nobody counts as having died.",
         cdm.CONCEPT.name: "A study's concept ids cannot be checked.",
@@ -166,9 +166,15 @@ def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
         yield Fault(
             cdm.DEATH.name, f"Deaths after the last observation period, which no study counts: {late:,}."
         )
+    yield from _of_people(engine, tables)
     for domain in access.domains:
         if tables.has(cdm.EVENTS[domain]):
-            yield from _of_events(engine, tables, cdm.EVENTS[domain])
+            yield from _of_events(engine, tables, domain)
+    for domain in (domain for domain, each in unplaced.items() if each.retired):
+        message = (
+            "Some records have a retired concept. Load concept_relationship, so that they can be mapped."
+        )
+        yield Fault(cdm.EVENTS[domain].name, message)
     yield from _of_outages(engine, tables, dated)
 
 
@@ -185,8 +191,8 @@ def _of_outages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -
         for outage in find_outages(engine, tables, table, witnesses, _SAMPLED):
             yield Fault(
                 table.name,
-                f"It has no records {outage.in_words()}, or next to none, though observation periods go "
-                "on. A study that reads this table counts nobody as observed then.",
+                f"It has no records {outage.in_words()}, or next to none with a standard concept, though "
+                "observation periods go on. A study that reads this table counts nobody as observed then.",
             )
 
 
@@ -226,33 +232,73 @@ def _of_periods(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -
         )
 
 
-def _of_events(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[Fault]:
-    is_open = "coalesce(last_day < day, true)" if "supply" in table.fields else "false"
+def _of_people(engine: Engine, tables: Tables) -> Iterator[Fault]:
+    """Leaves the table `persons`, of the sample."""
+    describe_people(engine, tables, _SAMPLED)
+    [(people, ageless, sexless, undated)] = engine.rows(
+        """SELECT count(*), count(*) FILTER (NOT coalesce(born > 1900 AND born < 2900, false)),
+            count(*) FILTER (sex IS NULL),
+            (SELECT count(*) FROM periods WHERE first_day IS NOT NULL AND is_usual_filler(first_day))
+        FROM persons"""
+    )
+    for table, count, finding in (
+        (cdm.PERSON, ageless, "People whose year of birth is blank, or may stand for unknown"),
+        (cdm.PERSON, sexless, "People who are neither female nor male, whose sex is read as blank"),
+        (cdm.PERIOD, undated, "Periods that start on a date which may stand for unknown"),
+    ):
+        if count:
+            yield Fault(table.name, f"{finding}: {count:,}.", count >= _MANY * people)
+
+
+def _of_events(engine: Engine, tables: Tables, domain: Domain) -> Iterator[Fault]:
+    table = cdm.EVENTS[domain]
+    is_open = "coalesce(last_day < day, true)" if "last_day" in table.fields else "false"
     has_supply = "supply > 0" if "supply" in table.fields else "false"
     has_no_unit = "value IS NOT NULL AND coalesce(unit, 0) = 0" if "unit" in table.fields else "false"
     is_unread = f"last_day = {cdm.UNREAD}" if "last_day" in table.fields else "false"
-    [(records, unmapped, posthumous, open_ended, supplied, unitless, unread)] = engine.rows(
-        f"""SELECT count(*), count(*) FILTER (coalesce(concept, 0) = 0),
-            count(DISTINCT person) FILTER (day > death + {cdm.DAYS_AFTER_DEATH}), count(*) FILTER ({is_open}),
-            count(*) FILTER ({is_open} AND {has_supply}), count(*) FILTER ({has_no_unit}),
-            bool_or({is_unread})
-        FROM {tables.read(table, _SAMPLED)}
+    engine.run(
+        f"""CREATE OR REPLACE TEMP TABLE yearly AS
+        SELECT CASE WHEN NOT is_undated(day) THEN year(DATE '1970-01-01' + day) END AS year,
+            count(*) AS records, count(*) FILTER (concept = 0) AS unmapped,
+            count(*) FILTER (is_mapped_anew) AS remapped,
+            count(*) FILTER (concept IN (FROM unplaced)) AS unplaced, count(*) FILTER (year < born) AS unborn,
+            count(*) FILTER ({is_open}) AS unended, count(*) FILTER ({is_open} AND {has_supply}) AS supplied,
+            count(*) FILTER ({has_no_unit}) AS unitless, count(*) FILTER ({is_unread}) AS unread,
+            list(DISTINCT person) FILTER (day > death + {cdm.DAYS_AFTER_DEATH}) AS dead
+        FROM {records_of(tables, domain, _SAMPLED)} JOIN persons USING (person)
             LEFT JOIN (SELECT person, min(day) AS death FROM deaths GROUP BY person) USING (person)
-        WHERE {_IN_SAMPLE}"""
+        GROUP BY 1"""
+    )
+    [(records, unmapped, remapped, unplaced, unborn, unended, supplied, unitless, unread, posthumous)] = (
+        engine.rows(
+            "SELECT sum(COLUMNS(* EXCLUDE (year, dead))), list_unique(flatten(list(dead))) FROM yearly"
+        )
     )
     if not records:
         yield Fault(table.name, "It has no record of any of these people.", table.name in _CORE_TABLES)
+        return
     if unread:
         yield Fault(table.name, f"{fault_of(table, 'last_day')} Until then, no study can read that column.")
     if unmapped:
+        [(year, share)] = engine.rows(
+            f"""SELECT year, unmapped / records FROM yearly
+            ORDER BY year IS NOT NULL AND records >= {_LEAST_IN_A_YEAR} DESC, 2 DESC, 1 LIMIT 1"""
+        )
         message = f"{unmapped / records:.1%} of {records:,} records have concept 0, which no study can match."
-        yield Fault(table.name, message, unmapped >= _MANY_UNMAPPED * records)
+        is_worse = year and share > 2 * unmapped / records
+        yield Fault(table.name, message + f" In {year}, {share:.1%} do." * bool(is_worse), share >= _MANY)
     if posthumous:
         message = f"People with records over {cdm.DAYS_AFTER_DEATH} days after their death: {posthumous:,}."
         yield Fault(table.name, f"{message} Follow-up ends at death, so check those dates.")
-    if open_ended:
-        message = f"Exposures with no usable end date: {open_ended:,}. Of those, {supplied:,} last for their"
+    if unended and domain == "drug":
+        message = f"Exposures with no usable end date: {unended:,}. Of those, {supplied:,} last for their"
         yield Fault(table.name, f"{message} days' supply, and the rest for one day.", False)
-    if unitless:
-        message = f"Values with no unit, which are never pooled with others: {unitless:,}."
-        yield Fault(table.name, message, False)
+    for count, finding, may_be_serious in (
+        (remapped, "Records that the vocabulary maps from a retired or a source concept", False),
+        (unplaced, "Records whose concept is not standard, and maps to none", True),
+        (unborn, "Records from before the year of birth", True),
+        (unended * (domain == "visit"), "Visits with no usable end date, which last for one day", True),
+        (unitless, "Values with no unit, which are never pooled with others", False),
+    ):
+        if count:
+            yield Fault(table.name, f"{finding}: {count:,}.", may_be_serious and count >= _MANY * records)

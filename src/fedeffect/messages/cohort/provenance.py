@@ -59,6 +59,8 @@ class SiteProvenance:
     """In Score: those that it is left out of."""
     local_names: dict[str, int]
     """The `mark_of_names` of each set that lists local ids."""
+    scales: dict[str, tuple[float, float]]
+    """In Profile: a rough median and spread of each of the `latest_values` that many patients have."""
     people: dict[str, int]
     """About how many in its whole database have a record of each set. 0 if they are too few to show."""
     doubts: dict[tuple[str | None, str], int]
@@ -98,6 +100,7 @@ def shapes(question: Question, describes: bool) -> layout.Shapes:
             (sets + 1, 1 + len(REASONS)),
         ),  # places in `STEPS`, of those used and doubted
         "omop_weighty": ("int64", (sets + 1,)),  # a bit for each reason
+        "omop_scales": ("float64", (len(latest_values(question)), 2)),
         "omop_homes": ("uint8", (sets,)),  # a bit for each domain
         "omop_unmapped_percent": ("uint8", (len(DOMAINS),)),
         "omop_names": ("uint8", (len(measurements_of(question)), NAME_BYTES)),
@@ -118,6 +121,7 @@ def check(summary: Message) -> None:
     ):
         layout.check_range(summary, f"omop_{name}", 0, 1)
     layout.check_range(summary, "omop_outcome_domains", 0, len(DOMAINS) - 1)
+    layout.check_range(summary, "omop_scales", [-1e40, 0], 1e40)
     layout.check_range(summary, "omop_account", 0, len(STEPS) - 1)
     layout.check_range(summary, "omop_unmapped_percent", 0, 100)
     layout.check_range(summary, "omop_measurements", 0, columns.LARGEST_ID)
@@ -132,6 +136,7 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
     shares = (shares_of(arrays["omop_outcome_shares"]) / 2).tolist()
     recorded = zip(outcomes, shares, arrays["omop_outcome_domains"].tolist(), strict=True)
     rows = [*sets, None]
+    scales = zip(latest_values(question), arrays["omop_scales"].tolist(), strict=True)
     account = STEPS[arrays["omop_account"]]
     return SiteProvenance(
         vocabulary,
@@ -150,6 +155,7 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
         local_names={
             name: mark for name, mark in zip(sets, arrays["omop_local_names"].tolist(), strict=True) if mark
         },
+        scales={column: (centre, spread) for column, (centre, spread) in scales if spread},
         people=dict(zip(sets, account[:-1, 0].tolist(), strict=True)),
         doubts={
             (rows[row], [*REASONS][at]): int(account[row, 1 + at]) for row, at in np.argwhere(account[:, 1:])
@@ -162,6 +168,11 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
             if bits >> at & 1
         },
     )
+
+
+def latest_values(question: Question) -> list[str]:
+    """The lookbacks of a latest value."""
+    return sorted(name for name, each in (question.lookbacks or {}).items() if each.units)
 
 
 def mark_of_names(names: str) -> int:

@@ -17,6 +17,7 @@ from fedeffect.dictionary.lines import add, site_line
 from fedeffect.dictionary.model import Entry
 from fedeffect.dictionary.usual_names import SEX, is_named_for
 from fedeffect.exact.maths import coarse
+from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.conventions import (
     BLANK,
     NAMEABLE,
@@ -31,7 +32,15 @@ from fedeffect.messages.cohort.conventions import (
     share_below,
     varied_share,
 )
-from fedeffect.messages.cohort.description import FEW_VALUES, PROBABILITIES, Description, Kind, level_of
+from fedeffect.messages.cohort.description import (
+    FEW_VALUES,
+    NORMAL_SCORES,
+    PROBABILITIES,
+    Description,
+    Kind,
+    level_of,
+)
+from fedeffect.messages.cohort.provenance import latest_values, read_provenance
 from fedeffect.planning.cohort.bound import least_share
 from fedeffect.planning.cohort.consensus import typical_of
 from fedeffect.planning.cohort.numeral_text import as_numbers
@@ -220,6 +229,21 @@ def _units(use: _Use, sites: Sites, events: Mapping[str, float]) -> Iterator[Uni
         units = _usual_units(use, voters, events)
         _check_usual(use.column, sites, doubt)
     yield units
+
+
+def units_of_lookbacks(question: Question, summaries: Sequence[Message]) -> Iterator[Units]:
+    """For a study of OMOP tables, whose sites give their values' scales in Profile, and register none."""
+    scales = [read_provenance(question, summary).scales for summary in summaries]
+    for column in latest_values(question):
+        stated = (site[column] for site in scales if column in site)
+        sites = [
+            Description(Kind.NUMBER, 1, cuts=tuple((centre + spread * NORMAL_SCORES).tolist()), width=spread)
+            for centre, spread in stated
+        ]
+        tests = [(role, test) for role, test in every_test(question) if test.column == column]
+        numbers = [*filter(None, _Use(column, Entry(), set(), tests, False).numbers)]
+        if numbers and len(sites) > 1:
+            yield Units(column, typical_of([own for own in sites if _reaches(own, numbers)] or sites))
 
 
 def _gap(centre: float, usual: float) -> float:

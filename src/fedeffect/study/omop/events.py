@@ -118,6 +118,8 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     set_people: dict[str, int] = {}
     """The people in the whole database with a record of each set that is used."""
     doubts: tuple[Doubt, ...] = ()
+    accepts_scales: bool = False
+    """Whether the hospital says that its values are right, though unlike the other sites'."""
     local_names: dict[str, str] = {}
     """What the vocabulary calls the local ids that each set lists, unless the set says what they must be."""
 

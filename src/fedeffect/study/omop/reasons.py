@@ -48,6 +48,9 @@ REASONS: dict[str, Reason] = {
         "`missing` in site.toml",
         stops="if it selects",
     ),
+    "other scales": Reason(
+        "its values are on another scale than at most sites, though they are labelled with the same unit"
+    ),
     # Records that nearly match one
     "other results": Reason(
         "many of its tests have another result{example}, which may mean the same as those listed",
