@@ -229,6 +229,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [profiles-beside-pooled-rows](profiles-beside-pooled-rows.md) | Profiles, proxies and small groups: what stays open |
 | [reboots-with-a-site-down](reboots-with-a-site-down.md) | Most sites vouch for a reboot, if they ran throughout |
 | [secondary-outcomes-still-open](secondary-outcomes-still-open.md) | What is still wrong with secondary outcomes |
+| [accounting-for-records](accounting-for-records.md) | How is every OMOP record used, or counted under a reason? |
 | [seeing-and-counting](seeing-and-counting.md) | What an OMOP site can see, and what it loses |
 | [short-batches](short-batches.md) | Batches that are under the floor |
 | [subgroup-models](subgroup-models.md) | Subgroups get models that know them |

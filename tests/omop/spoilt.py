@@ -197,12 +197,16 @@ def _with_more(table, concept, **others):
 
 
 def _shifted(tables, people):
-    """Every date, as MIMIC's are. Four centuries keep each day's place in its year."""
+    """Each patient's dates move on by 100 to 200 years, as MIMIC's do."""
+
+    def years(rows):
+        return 100 + 4 * (rows.person % 25)
+
     for name in NAMES:
-        tables[name] = tables[name].assign(
-            **{each: tables[name][each] + 146_097 for each in ("day", "end") if each in tables[name]}
-        )
-    tables["person"] = tables["person"].assign(year_of_birth=tables["person"].year_of_birth + 400)
+        rows = tables[name]
+        moved = {each: rows[each] + years(rows) * 1461 // 4 for each in ("day", "end") if each in rows}
+        tables[name] = rows.assign(**moved)
+    tables["person"] = tables["person"].assign(year_of_birth=lambda rows: rows.year_of_birth + years(rows))
 
 
 def _retired_with_no_map(tables, people):
@@ -210,11 +214,28 @@ def _retired_with_no_map(tables, people):
     tables.pop("concept_relationship", None)
 
 
+def _with_older_ancestry(tables, people):
+    newer = pd.DataFrame([(778, "Newer", "Condition", "S")], columns=tables["concept"].columns)
+    tables["concept"] = _joined(tables["concept"], newer)
+    change(CONDITIONS, of(RASH), concept=778)(tables, people)
+
+
 def _coded_after_death(tables, people):
     deaths = tables[DEATHS].set_index("person").day
     rows = tables[CONDITIONS]
     is_fatal = rows.eval(of(RASH)) & rows.person.isin(deaths.index.intersection(people))
     tables[CONDITIONS] = rows.assign(day=rows.day.mask(is_fatal, rows.person.map(deaths) + 3))
+
+
+def _dated_by(unit):
+    def spoil(tables, people):
+        rows = tables[CONDITIONS]
+        rough = rows.day.to_numpy().astype("M8[D]").astype(f"M8[{unit}]").astype("M8[D]").astype(int)
+        tables[CONDITIONS] = rows.assign(
+            day=rows.day.mask(rows.eval(of(RASH)) & rows.person.isin(people), rough)
+        )
+
+    return spoil
 
 
 def _born_at_first_contact(tables, people):
@@ -230,7 +251,7 @@ SETTLED = {
     "retired stays": change(VISITS, concept=f"concept + {OLD}"),
     "retired sexes": change("person", gender_concept_id=f"gender_concept_id + {OLD}"),
     "source conditions": change(CONDITIONS, concept=0, source=f"concept + {OLD}"),
-    "source drugs": change(DRUGS, concept=0, source=f"concept + {OLD}"),
+    "source drugs": change(DRUGS, concept=np.nan, source=f"concept + {OLD}"),
     "standard source tests": change(TESTS, concept=0, source="concept"),
     "source of an unknown concept": change(CONDITIONS, concept="concept + 900000", source=f"concept + {OLD}"),
     "positive in another vocabulary": change(TESTS, f"result == {POSITIVE}", result=POSITIVE_IN_LOINC),
@@ -255,7 +276,13 @@ DOUBTED = {
     ],
     "records of nobody": [change(CONDITIONS, of(RASH), person="person + 1000000")],
     "posthumous records": [_coded_after_death],
-    "blank ends": [change(VISITS, end=np.nan), change(DRUGS, end=np.nan, days_supply=np.nan)],
+    "rough dates": [_dated_by("M"), _dated_by("Y")],
+    "blank ends": [
+        change(VISITS, end=np.nan),
+        change(DRUGS, end=np.nan, days_supply=np.nan),
+        change(DRUGS, end=np.nan, days_supply=9999),
+    ],
+    "unmapped visits|outage": [change(VISITS, concept=0)],
     "one-day records|blank ends": [change(VISITS, end="day - 1")],
     "unended records": [change(VISITS, f"concept == {INPATIENT}", end=NEVER)],
     "blank results|results that may be lost": [change(TESTS, f"result == {POSITIVE}", result=0)],
@@ -271,7 +298,7 @@ DOUBTED = {
         for kind in (THROUGH_EMERGENCY, OBSERVATION_ROOM)
     ],
     "retired concepts|unplaced concepts": [_retired_with_no_map],
-    "unplaced concepts": [change(CONDITIONS, of(RASH), concept=777)],
+    "unplaced concepts": [change(CONDITIONS, of(RASH), concept=777), _with_older_ancestry],
     "unmapped periods|unmapped records|outage": [
         change(CONDITIONS, "day > 18700", concept=0),
         change(CONDITIONS, "day < 18200", concept=0),

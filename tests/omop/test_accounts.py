@@ -104,7 +104,9 @@ def test_any_mixture_gives_the_right_counts_or_a_cause_that_is_true(tmp_path, ri
     share = draw.choice([0.01, 0.03, 0.1, 0.2, 0.4, 1])
     harmless = [(spoilt.SETTLED[way], draw.random()) for way in draw.sample(QUIET, 2)]
     harmless.sort(key=lambda way: way[0] is spoilt.SETTLED["shifted dates"])
-    if re.search("unmapped|unplaced|undated", causes):  # the others would recode or move what was spoilt
+    if re.search(
+        "unmapped|unplaced|undated|rough", causes
+    ):  # the others would recode or move what was spoilt
         harmless = [(spoilt.SETTLED["repeated rows"], draw.random())]
     table = compiled(tmp_path, (spoilt.DOUBTED[causes][at], share), *harmless, seed=seed % 3)
     if named := causes_of(table):

@@ -335,6 +335,14 @@ def test_a_lone_site_whose_absent_table_held_many_outcomes_is_asked(tmp_path):
         assert (vetted(tmp_path / "cdm", tmp_path).read("bleed", 0, 1500) == 1).sum() == events
 
 
+def test_a_lone_site_that_lacks_a_descendants_table_is_warned_of(tmp_path):
+    database = hospital()
+    database.rows["concept"] += [(each, "Bleed", "Condition", "S") for each in range(100, 140)]
+    database.rows["concept_ancestor"] += [(cdm.BLEED, each) for each in (cdm.SMOKER, *range(100, 140))]
+    estimate = run_study(parse_study(cdm.STUDY), {"county": cdm.compiled(database, tmp_path)}).estimate
+    assert any("bleed (at county)" in each and "table that is absent" in each for each in estimate.warnings)
+
+
 def with_deaths(unlinked):
     """Observation ends at death, but for the `unlinked` of every four deaths, whose ids are broken."""
     database, draw = cdm.Database(), random.Random(0)

@@ -54,6 +54,7 @@ def test_the_report_shows_them_and_can_hide_the_sites_names(published, tmp_path)
         "intention-to-treat effect, in the treated (ATT).",
         "New users of target are compared with new users of comparator.",
         "bleed: 21, with descendants",
+        "Records of each concept set",
     ):
         assert expected in report
     assert "valley" not in report and "Effect in all patients" not in report
@@ -74,6 +75,9 @@ def test_a_dry_run_gives_the_smallest_detectable_effect_and_names_an_idle_set(pu
     network, result, study = published
     shown = " ".join(network.command("dry-run", study).stdout.split())
     assert "a record in these concept sets: scan." in shown
+    assert re.search(r"Records of each concept set.* scan\W+Few or none", shown)
+    people = result.frame.concept_sets().people
+    assert people["target"] + people["comparator"] == pytest.approx(5000, rel=0.1)
     least = float(re.search(r"detect a hazard ratio above ([\d.]+)", shown)[1])
     arms = result.estimate.arms
     share = arms.treated.rows / result.estimate.rows

@@ -2,6 +2,7 @@
 
 import copy
 
+import pandas as pd
 import pytest
 
 from fedeffect.cohort.profile.provenance import with_provenance
@@ -13,14 +14,19 @@ from fedeffect.local.inprocess import run_study
 from fedeffect.messages.cohort.provenance import read_provenance
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.site.access.policy import open_policy
+from fedeffect.site.check import check_table
+from fedeffect.site.copies import cohorts_folder
 from fedeffect.site.omop.check import check_omop
+from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.study.model import StudyError
+from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.reasons import REASONS, in_words
 from fedeffect.study.parse import parse_study
 from tests.omop import hospitals, spoilt
 from tests.omop import records as cdm
 from tests.omop.spoilt import DOUBTED, STUDY
 from tests.omop.test_accounts import causes_of, compiled, figures, request_for, sound, vetted
+from tests.site.loading.homes import Site
 
 LOCAL = 2_000_000_001
 
@@ -78,6 +84,33 @@ def test_one_line_of_the_study_settles_a_doubt_either_way(
         table = compiled(tmp_path, (way, 0.6), document=document)
         assert not causes_of(table, document)
         assert (figures(table).tolist() == right) == (keys is counts)
+
+
+@pytest.mark.parametrize(
+    ("names", "cause"),
+    [
+        (["Reactive", "Non-reactive", "Weakly reactive"], "other results"),
+        (["Positive", "Negative", "Concept"], "other results"),
+        (["Positive", "Negative", "Equivocal"], None),
+        (["Negative", "Positive", "Not detected"], "other results"),
+        (["Smoker", "Former smoker", "Smokes daily"], "unlisted results"),
+        (["High", "Normal", "HIGH"], None),
+    ],
+)
+def test_the_names_of_results_say_which_are_in_doubt(tmp_path, names, cause):
+    """The first is the listed one, and six in ten of its records get the last."""
+
+    def renamed(tables, people):
+        rows = [(at, name, "Meas Value", "S") for at, name in enumerate(names, 1)]
+        tables["concept"] = pd.concat(
+            [tables["concept"], pd.DataFrame(rows, columns=tables["concept"].columns)]
+        )
+        results = tables[spoilt.TESTS].result.map({spoilt.POSITIVE: 1, spoilt.NEGATIVE: 2})
+        tables[spoilt.TESTS] = tables[spoilt.TESTS].assign(result=results)
+
+    document = changed("concepts", "infection", results=[1])
+    ways = (renamed, 1), (spoilt.change(spoilt.TESTS, "result == 1", result=3), 0.6)
+    assert causes_of(compiled(tmp_path, *ways, document=document), document) == {cause} - {None}
 
 
 def test_a_second_lookback_settles_its_unit(tmp_path):
@@ -206,6 +239,20 @@ def test_site_check_counts_what_was_mapped_and_what_cannot_be(tmp_path):
         "condition_occurrence: Records from before the year of birth",
     ):
         assert expected in said
+
+
+def test_site_check_gives_the_exact_counts_of_a_study_that_the_site_sat_out(tmp_path):
+    compiled(tmp_path, (DOUBTED["other results"][0], 1))
+    site = Site(tmp_path / "site", Source(path=str(tmp_path / "cdm-0")))
+    site.refresh()
+    Cohorts(cohorts_folder(site.home), site.home.source, site.loader.store).compiled(
+        design_of(parse_study(STUDY)), site.policy
+    )
+    detected = len(sound(0)[spoilt.TESTS].query(f"result == {spoilt.POSITIVE}"))
+    [found] = (each for each in check_table(site.home.path) if each.column == "infection")
+    assert found.severity == "warning"
+    assert f"other results, in the cohort of target and comparator: {detected:,}." in found.message
+    assert "The commonest is Detected." in found.message
 
 
 def test_a_result_lists_each_sets_records_and_warns_of_those_that_no_one_can_place(tmp_path):

@@ -66,9 +66,11 @@ def _unpublished(result: Shown) -> Iterator[RenderableType]:
     if (status := result.status).counts is not None:
         yield _counts(status.counts)
         if totals := result.totals:
-            from fedeffect.console.paper.patients import attrition
+            from fedeffect.console.paper.patients import attrition, concept_sets
 
             yield laid_out(attrition(totals))
+            if totals.concept_sets:
+                yield laid_out(concept_sets(totals))
         counted = [c.rows or 0 for c in status.counts if c.status == "included"]
         sites = f"{len(counted):,} of {plural(len(status.counts), 'site')}"
         yield f"\nThe cohort has {plural(sum(counted), 'row')} at {sites}."

@@ -50,9 +50,10 @@ def check_table(path: Path) -> list[Finding]:
             warnings.append(Finding("warning", None, warning))
         with check_folder(home) as scratch:
             if is_omop(source):
-                from fedeffect.site.omop.check import check_omop  # which loads DuckDB
+                from fedeffect.site.omop.check import check_omop, recent_doubts  # which loads DuckDB
 
-                return [*warnings, *check_omop(source, policy, scratch, partial(_drafted, home))]
+                found = check_omop(source, policy, scratch, partial(_drafted, home))
+                return [*warnings, *found, *recent_doubts(home)]
             table = Snapshots(scratch, source, threads(policy.resources)).current()
             guesses = [*loading_guesses(table, source), *column_guesses(table, source, policy)]
             notes = (Finding("note", None, note) for note in table.notes)

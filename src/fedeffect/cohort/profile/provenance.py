@@ -29,7 +29,7 @@ from fedeffect.study.omop.events import DOMAINS, CohortTable, Provenance
 from fedeffect.study.omop.reasons import REASONS
 
 _PERCENT_STEP = 10
-_LEAST_VALUES, _SCALE_BITS = 100, 3  # of a lookback whose scale is told, and in each figure
+_SCALE_BITS = 3
 _ACCOUNT_COST = 0.02
 """Of mu squared, for a patient who is counted once in each of a group of concept sets."""
 _BETWEEN_STEPS = (provenance.STEPS[:-1] + provenance.STEPS[1:]) / 2
@@ -146,7 +146,7 @@ def _state_scales(
     """Of all who have a day 0, described as a flat table's column is when it is registered."""
     latest = provenance.latest_values(question)
     for column, own in descriptions(table, latest, limits).items():
-        if own.kind == Kind.NUMBER and own.filled >= _LEAST_VALUES:
+        if own.kind == Kind.NUMBER and own.filled >= provenance.LEAST_VALUES:
             arrays["omop_scales"][latest.index(column)] = coarse([own.centre, own.spread], _SCALE_BITS)
 
 

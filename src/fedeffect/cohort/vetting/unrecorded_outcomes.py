@@ -104,7 +104,7 @@ def _lost(header: Header, stated: Provenance, limits: Limits) -> dict[tuple[str 
         table = TABLES[doubt.domain] if doubt.domain else ""
         cause = in_words(doubt.reason, example, table)
         setting = as_set(sets[doubt.concept_set]).during if doubt.concept_set else None
-        if setting and doubt.reason in ("other visits", "blank ends"):
+        if setting and doubt.reason in ("other visits", "unmapped visits", "blank ends"):
             cause = f"it counts only during {setting!r}, and {cause}"
         causes.setdefault((doubt.concept_set, doubt.column), cause)
     for name, concepts in design_of(header.question).concepts.items() if causes else ():

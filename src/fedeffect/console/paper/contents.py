@@ -7,7 +7,7 @@ from fedeffect.console.exhibits import Exhibit, TextTable, is_figure
 from fedeffect.console.paper import checks, effects, limits, patients, sites
 from fedeffect.console.paper.answer import Paper
 
-_WITHOUT_EFFECTS = ("diagnostics", "omissions", "guesses", "site-checks", "transfer")
+_WITHOUT_EFFECTS = ("diagnostics", "omissions", "guesses", "concept-sets", "site-checks", "transfer")
 
 
 def sections(paper: Paper) -> dict[str, dict[str, Exhibit]]:
@@ -65,6 +65,7 @@ def _drafts(paper: Paper) -> dict[str, dict[str, Exhibit | None]]:
             "diagnostics": checks.diagnostics(paper),
             "omissions": checks.omissions(paper),
             "guesses": checks.guesses(paper),
+            "concept-sets": patients.concept_sets(paper.estimate),
         },
         "Hospitals": {
             "sites": sites.effects(paper),

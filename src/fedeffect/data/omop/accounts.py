@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved, names_of
 from fedeffect.dictionary.fillers import MOST_MISREAD, codes_among, has_pile_of_zeros
@@ -27,6 +28,8 @@ _OF_ANY_DAY = ("undated records", "unended records", "unclosed visits")
 """Such a record may bear on any day, so it is weighed against all of its set's."""
 _OF_LENGTH = ("blank ends", "one-day records")
 _COUNTED_AS = {"blank results": "results that may be lost", "unclosed visits": "unended records"}
+_ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
+_MANY_ROUGH = 0.25  # of a set's dates, where chance gives under a tenth
 ARMS = "(SELECT DISTINCT person, treated FROM starts WHERE treated IS NOT NULL)"
 
 
@@ -75,6 +78,7 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
         """INSERT INTO doubts SELECT place, person, day, last_day, 'undated records', false, NULL FROM matches
         WHERE domain IS NOT NULL AND is_undated(day)"""
     )
+    _doubt_rough_dates(engine, design)
     read = [*readings(design, resolved.members)]
     _put_readings(engine, design, read)
     for at, reason, is_missed, patients, used, example in engine.rows(
@@ -129,6 +133,21 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
                 example and example[::-1],
             )
     engine.run("DROP TABLE readings; DROP TABLE settled_units; DROP TABLE codes")
+
+
+def _doubt_rough_dates(engine: Engine, design: Design) -> None:
+    """An outcome that is dated to the start or middle of its month or year may have come once at risk."""
+    for span, is_rough in _ROUGH_DATES.items():
+        engine.run(
+            f"""INSERT INTO doubts SELECT place, person, first_day, first_day, 'rough dates', true, NULL
+            FROM (
+                SELECT place, person, day, DATE '1970-01-01' + day AS date FROM matches
+                WHERE {in_sets(design, design.outcomes)} AND domain IS NOT NULL AND NOT is_undated(day)
+                QUALIFY {is_rough} AND avg(({is_rough})::INT) OVER (PARTITION BY place) > {_MANY_ROUGH}
+            ) JOIN (SELECT person, (day0 + {design.landmark + 1})::INT AS first_day
+            FROM cohort) USING (person)
+            WHERE day < first_day AND date >= date_trunc('{span}', DATE '1970-01-01' + first_day)"""
+        )
 
 
 def _bears_on(design: Design, reading: Reading, reason: str, is_missed: bool) -> bool:

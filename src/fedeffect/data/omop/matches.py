@@ -30,8 +30,10 @@ _LAST_DAYS: dict[Domain, str] = {
         ELSE greatest(day, last_day) END""",
     "visit": "greatest(day, last_day)",
 }
-HAS_END: dict[Domain, str] = {
-    "drug": f"coalesce(last_day >= day OR {_HAS_SUPPLY}, false)",
+_NINES = "(999, 9999, 99999)"  # days, which stand for an unknown supply
+_HAS_END: dict[Domain, str] = {
+    "drug": f"""coalesce(last_day >= day OR {_HAS_SUPPLY}, false)
+        AND {_LAST_DAYS["drug"]} - day + 1 NOT IN {_NINES}""",
     "visit": "coalesce(last_day >= day, false)",
 }
 _STAY_DAYS = 14  # that a stay may have lasted if its end is not known; a judgement
@@ -102,7 +104,7 @@ def _add(
     engine.run(
         f"""CREATE TEMP TABLE sought AS SELECT place, concept, reason FROM (
             SELECT place, concept, NULL::VARCHAR AS reason FROM members
-            UNION ALL SELECT place, concept, 'other visits' FROM near
+            UNION ALL SELECT place, concept, if(is_unmapped = 1, 'unmapped visits', 'other visits') FROM near
         ) WHERE {in_sets(design, names)};
         CREATE TEMP TABLE found AS
             SELECT *, 0::BIGINT AS result, true AS has_end, NULL::VARCHAR AS missed FROM matches LIMIT 0"""
@@ -112,15 +114,16 @@ def _add(
         table = cdm.EVENTS[domain]
         lasts = domain in _LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
         rows = records_of(tables, domain, people or Among("concept", "SELECT concept FROM sought"))
+        last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
+        result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
+        is_near = f"reason = 'other visits' OR {near.IS_LONG}" if domain == "visit" else "false"
         engine.run(
-            f"""INSERT INTO found SELECT place, person, concept, day,
-                {_LAST_DAYS[domain] if lasts else "day"},
-                $domain, {value_and_unit(table)},
-                    {"coalesce(result, 0)" if "result" in table.fields else "NULL"},
-                {HAS_END[domain] if lasts else "true"}, reason
+            f"""INSERT INTO found
+            SELECT place, person, concept, day, {last_day}, $domain, {value_and_unit(table)}, {result},
+                {has_end}, reason
             FROM {rows} JOIN sought USING (concept)
-            WHERE person IS NOT NULL AND (reason IS NULL OR $domain = {_VISIT})
-                AND {f"person IN ({people.query})" if people else "true"}""",
+            WHERE (reason IS NULL OR {is_near})
+                AND person {f"IN ({people.query})" if people else "NOTNULL"}""",
             domain=DOMAINS.index(domain),
         )
         is_unread = f"last_day = {cdm.UNREAD} AND missed IS NULL AND {in_sets(design, lasting)}"
@@ -134,8 +137,8 @@ def _add(
         """INSERT INTO matches SELECT * EXCLUDE (result, has_end, missed) FROM found
             WHERE missed IS NULL AND day IS NOT NULL;
         INSERT INTO doubts SELECT place, person, day, last_day, coalesce(missed, 'undated records'),
-            missed IS NOT NULL, CASE missed WHEN 'other results' THEN result WHEN 'other visits'
-                THEN concept END
+            missed IS NOT NULL,
+            CASE missed WHEN 'other results' THEN result WHEN 'other visits' THEN concept END
         FROM found WHERE (missed IS NULL AND day IS NULL) OR (missed <> 'ignored' AND day IS NOT NULL);
         DELETE FROM found WHERE missed IS NOT NULL OR day IS NULL"""
     )
@@ -199,9 +202,8 @@ def _deaths(tables: Tables) -> str:
 def _add_deaths(engine: Engine, tables: Tables, design: Design, names: list[str]) -> None:
     if names:
         engine.run(
-            f"""INSERT INTO matches (place, person, day, last_day) SELECT unnest($places), person, death,
-                death
-            FROM {_deaths(tables)} WHERE death IS NOT NULL""",
+            f"""INSERT INTO matches (place, person, day, last_day)
+            SELECT unnest($places), person, death, death FROM {_deaths(tables)} WHERE death IS NOT NULL""",
             places=design.places(names),
         )
 

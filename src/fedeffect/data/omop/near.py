@@ -23,12 +23,18 @@ _UNDECIDED = re.compile(
     r"insufficient|not (done|tested|performed|applicable))\b"
 )
 
-Answer = Literal["listed", "other results", "blank results", "ignored"]
+_MEANINGS = dict.fromkeys((9191, 4126681, 4181412, 45877985, 45879438, 45884084), "yes")
+_MEANINGS |= dict.fromkeys((9189, 9190, 4132135, 45878583, 45880296), "no")
+"""The usual results of SNOMED and LOINC, for a site whose vocabulary does not name them."""
+IS_LONG = "last_day > day + 1 AND NOT is_never(last_day)"
+"""A visit of no known kind may be an admission if it lasts two nights."""
+
+Answer = Literal["listed", "other results", "unlisted results", "blank results", "ignored"]
 
 
 def other_visits(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> None:
-    """Fills `near (place, concept)`. Any kind of visit that mostly lasts a night may be an admission."""
-    engine.put("near", {"place": (), "concept": ()})
+    """Fills `near (place, concept, is_unmapped)`. A kind that mostly lasts a night may be an admission."""
+    engine.put("near", {"place": (), "concept": (), "is_unmapped": ()})
     admissions, emergencies = (
         design.places(name for name, ids in resolved.members.items() if kind in ids)
         for kind in (INPATIENT, EMERGENCY)
@@ -36,12 +42,14 @@ def other_visits(engine: Engine, tables: Tables, design: Design, resolved: Resol
     if "visit" not in resolved.filled or not (admissions or emergencies):
         return
     elsewhere = tables.read(cdm.ANCESTOR, Among("ancestor", _ELSEWHERE))
+    unmapped = "SELECT 0 UNION FROM unplaced"
     engine.run(
-        f"""INSERT INTO near SELECT unnest($admissions::BIGINT[]), concept FROM (
-            SELECT concept FROM {records_of(tables, "visit", None)} WHERE len($admissions::BIGINT[]) > 0
-            GROUP BY concept HAVING avg((last_day > day AND NOT is_never(last_day))::INT) > 0.5
+        f"""INSERT INTO near SELECT unnest($admissions::BIGINT[]), concept, concept IN ({unmapped}) FROM (
+            SELECT concept FROM {records_of(tables, "visit", None)} GROUP BY concept
+            HAVING avg((last_day > day AND NOT is_never(last_day))::INT) > 0.5 OR concept IN ({unmapped})
             EXCEPT SELECT descendant FROM {elsewhere} EXCEPT ({_ELSEWHERE})
-        ) UNION SELECT unnest($either::BIGINT[]), {EMERGENCY_AND_INPATIENT}""",
+        ) WHERE concept <> {EMERGENCY_AND_INPATIENT}
+        UNION SELECT unnest($either::BIGINT[]), {EMERGENCY_AND_INPATIENT}, false""",
         admissions=admissions,
         either=[*admissions, *emergencies],
     )
@@ -65,7 +73,7 @@ def answers(engine: Engine, tables: Tables, concepts: ConceptSet, found: Iterabl
     engine.run("DROP TABLE results")
     names = {each: folded(name) for each, name in names_of(engine, tables, ids).items()}
     listed = {key for each in concepts.results for key in (standard.get(each, each), names.get(each) or each)}
-    meant = {_meaning(names.get(each, "")) for each in concepts.results} - {None}
+    meant = {_meaning(each, names) for each in concepts.results} - {None}
     told: dict[int, Answer] = {0: "blank results"}
     for each in filter(None, ids):
         if each in concepts.results:
@@ -75,19 +83,20 @@ def answers(engine: Engine, tables: Tables, concepts: ConceptSet, found: Iterabl
         elif listed.intersection((standard.get(each, each), names.get(each))):
             told[each] = "listed"
         else:
-            is_doubt = meant and _meaning(names.get(each, "")) in (*meant, None)
-            told[each] = "other results" if is_doubt else "ignored"
+            is_doubt = _meaning(each, names) in (*(meant or ["yes"]), None)
+            told[each] = ("other results" if meant else "unlisted results") if is_doubt else "ignored"
     return _with_two_answers(told, names)
 
 
 def _with_two_answers(told: dict[int, Answer], names: Mapping[int, str]) -> dict[int, Answer]:
     """Where a test has only one other result, and its name says nothing, that is the other answer."""
-    others = [each for each, answer in told.items() if answer in ("other results", "ignored")]
-    if len(others) == 1 and _meaning(names.get(others[0], "")) is None:
+    others = [each for each, answer in told.items() if each and answer != "listed"]
+    if len(others) == 1 and _meaning(others[0], names) is None:
         return told | {others[0]: "ignored"}
     return told
 
 
-def _meaning(name: str) -> str | None:
+def _meaning(result: int, names: Mapping[int, str]) -> str | None:
     patterns = {"undecided": _UNDECIDED, "no": _NO, "yes": _YES}
-    return next((meaning for meaning, pattern in patterns.items() if pattern.search(name)), None)
+    said = (meaning for meaning, pattern in patterns.items() if pattern.search(names.get(result, "")))
+    return next(said, _MEANINGS.get(result))

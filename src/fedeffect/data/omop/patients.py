@@ -20,6 +20,7 @@ from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Witnesses
 from fedeffect.data.omop.periods import merged, observe
+from fedeffect.data.omop.standard import describe_people
 from fedeffect.data.omop.stays import find_discharges
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
@@ -119,16 +120,10 @@ def _witnesses(design: Design, found: _Found) -> Witnesses:
 
 
 def _find_exposed(engine: Engine, tables: Tables, design: Design) -> None:
-    """Repeated rows of a person give the least of each value, so the earliest death ends all observation."""
+    """Of several dates of death, the earliest ends all observation."""
     openers = in_sets(design, design.openers)
     engine.run(f"CREATE TEMP TABLE exposed AS SELECT DISTINCT person FROM matches WHERE {openers}")
-    engine.run(
-        f"""CREATE TEMP TABLE persons AS SELECT person, min(born) AS born, count(DISTINCT born) AS births,
-            min(coalesce(standard, sex)) FILTER (list_contains($sexes, coalesce(standard, sex))) AS sex
-        FROM {tables.read(cdm.PERSON, EXPOSED)} LEFT JOIN meanings ON stored = sex AND source = 0
-        GROUP BY person""",
-        sexes=list(cdm.SEX_CONCEPTS),
-    )
+    describe_people(engine, tables, EXPOSED)
     engine.run(
         f"""CREATE TEMP TABLE deaths AS SELECT person, min(day) AS day
         FROM {tables.read(cdm.DEATH, EXPOSED)} GROUP BY person"""

@@ -29,7 +29,10 @@ _SHIFTED = "2070-01-01"
 
 
 class Unplaced(NamedTuple):
-    """The people who have, in one table, a record whose concept is not standard and maps to nothing."""
+    """The people who have, in one table, a record whose concept no ancestor can reach.
+
+    It is not standard and maps to nothing, or else it has no row in concept_ancestor.
+    """
 
     people: int
     retired: int  # with the commonest such concept that the table concept_relationship might place
@@ -133,6 +136,10 @@ def _mapping(engine: Engine, tables: Tables, domains: list[Domain]) -> _Mapping:
     engine.run(
         f"""CREATE TEMP TABLE known AS SELECT concept, standard IS NOT NULL AS is_standard
             FROM {tables.read(cdm.CONCEPT, Among("concept", coded))} WHERE concept <> 0 AND {is_told};
+        CREATE TEMP TABLE orphans AS SELECT domain, stored AS concept FROM codings
+            WHERE stored IN (SELECT concept FROM known WHERE is_standard) AND {tables.has_rows(cdm.ANCESTOR)}
+                AND stored NOT IN (SELECT descendant FROM
+                    {tables.read(cdm.ANCESTOR, Among("descendant", coded))});
         DELETE FROM codings WHERE stored IN (SELECT concept FROM known WHERE is_standard)
             OR (stored = 0 AND source = 0) OR (stored <> 0 AND NOT {is_told})"""
     )
@@ -143,14 +150,14 @@ def _mapping(engine: Engine, tables: Tables, domains: list[Domain]) -> _Mapping:
         """CREATE TEMP TABLE meanings AS SELECT DISTINCT stored, source, standard FROM codings JOIN maps
             ON concept = CASE WHEN stored IN (SELECT concept FROM maps) THEN stored ELSE source END;
         DELETE FROM codings WHERE stored = 0 OR (stored, source) IN (SELECT stored, source FROM meanings);
-        DELETE FROM meanings WHERE (stored, source) IN (SELECT stored, source FROM meanings WHERE stored =
-            standard);
-        CREATE TEMP TABLE unplaced AS SELECT DISTINCT stored AS concept FROM codings
-        WHERE domain IS NOT NULL"""
+        DELETE FROM meanings
+            WHERE (stored, source) IN (SELECT stored, source FROM meanings WHERE stored = standard);
+        CREATE TEMP TABLE unplaced AS SELECT DISTINCT stored AS concept FROM codings WHERE domain NOTNULL;
+        INSERT INTO orphans SELECT domain, stored FROM codings"""
     )
-    held = engine.rows("SELECT DISTINCT domain FROM codings WHERE domain IS NOT NULL ORDER BY domain")
+    held = engine.rows("SELECT DISTINCT domain FROM orphans WHERE domain IS NOT NULL ORDER BY domain")
     unplaced = {DOMAINS[at]: _unplaced(engine, tables, DOMAINS[at]) for (at,) in held}
-    engine.run("DROP TABLE codings; DROP TABLE known; DROP TABLE maps")
+    engine.run("DROP TABLE codings; DROP TABLE known; DROP TABLE maps; DROP TABLE orphans")
     fillers = [*_fillers(engine, tables, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in domains)])]
     return _Mapping(engine.arrays("FROM meanings"), engine.arrays("FROM unplaced"), unplaced, fillers)
 
@@ -167,12 +174,12 @@ def _fillers(engine: Engine, tables: Tables, dated: list[cdm.CdmTable]) -> Itera
 
 
 def _unplaced(engine: Engine, tables: Tables, domain: Domain) -> Unplaced:
-    rows = records_of(tables, domain, Among("concept", "FROM unplaced"), is_kept=False)
+    rows = records_of(tables, domain, Among("concept", "SELECT concept FROM orphans"), is_kept=False)
     [(people, retired)] = engine.rows(
-        f"""SELECT coalesce(max(people), 0), coalesce(max(people) FILTER
-            (concept IN (SELECT concept FROM known)), 0)
+        f"""SELECT coalesce(max(people), 0),
+            coalesce(max(people) FILTER (concept IN (SELECT concept FROM known WHERE NOT is_standard)), 0)
         FROM (
-            SELECT concept, count(DISTINCT person) AS people FROM {rows} SEMI JOIN unplaced USING (concept)
+            SELECT concept, count(DISTINCT person) AS people FROM {rows} SEMI JOIN orphans USING (concept)
             GROUP BY ROLLUP (concept)
         )"""
     )

@@ -26,6 +26,8 @@ VERSION_BYTES = 48
 NAME_BYTES = 112
 BARRED_MARKS = 1024
 """A concept's mark is its place among those that a request lists, modulo this."""
+LEAST_VALUES = 100
+"""The patients with a value, from whom a site tells a lookback's scale."""
 _DIGITS = (10, 11, 12, 13, 14, 16, 18, 20, 22, 25, 28, 32, 36, 40, 45, 50, 56, 63, 70, 80, 90)
 STEPS = np.array([*range(10), *(digits * 10**power for power in range(9) for digits in _DIGITS)])
 """The counts to which a site rounds its account of records."""

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.dictionary.model import Entry
 from fedeffect.dictionary.usual_names import SEX, is_named_for
-from fedeffect.exact.maths import coarse
+from fedeffect.exact.maths import coarse, exp
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.conventions import (
     BLANK,
@@ -40,7 +40,7 @@ from fedeffect.messages.cohort.description import (
     Kind,
     level_of,
 )
-from fedeffect.messages.cohort.provenance import latest_values, read_provenance
+from fedeffect.messages.cohort.provenance import LEAST_VALUES, latest_values, read_provenance
 from fedeffect.planning.cohort.bound import least_share
 from fedeffect.planning.cohort.consensus import typical_of
 from fedeffect.planning.cohort.numeral_text import as_numbers
@@ -235,15 +235,24 @@ def units_of_lookbacks(question: Question, summaries: Sequence[Message]) -> Iter
     """For a study of OMOP tables, whose sites give their values' scales in Profile, and register none."""
     scales = [read_provenance(question, summary).scales for summary in summaries]
     for column in latest_values(question):
-        stated = (site[column] for site in scales if column in site)
-        sites = [
-            Description(Kind.NUMBER, 1, cuts=tuple((centre + spread * NORMAL_SCORES).tolist()), width=spread)
-            for centre, spread in stated
-        ]
+        sites = [_of_scale(*site[column]) for site in scales if column in site]
         tests = [(role, test) for role, test in every_test(question) if test.column == column]
         numbers = [*filter(None, _Use(column, Entry(), set(), tests, False).numbers)]
         if numbers and len(sites) > 1:
-            yield Units(column, typical_of([own for own in sites if _reaches(own, numbers)] or sites))
+            voters = [own for own in sites if _reaches(own, numbers)] or sites
+            yield (usual := Units(column, typical_of(voters)))
+            if 2 * len(doubted := [*filter(usual.doubt, voters)]) >= len(voters):  # so neither side stays in
+                yield Units(column, typical_of(doubted))
+
+
+def _of_scale(centre: float, spread: float) -> Description:
+    """Log-normal if its median is positive, as most measurements are."""
+    cuts = (
+        centre * exp(min(spread / centre, 2) * NORMAL_SCORES)
+        if centre > 0
+        else centre + spread * NORMAL_SCORES
+    )
+    return Description(Kind.NUMBER, LEAST_VALUES, cuts=tuple(cuts.tolist()), width=spread)
 
 
 def _gap(centre: float, usual: float) -> float:

@@ -1,17 +1,22 @@
 """`site check` for a source of OMOP tables. Nothing here leaves the site."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from fedeffect.data.omop import bars, survey, vocabulary
 from fedeffect.data.omop.opening import opened
+from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source
 from fedeffect.dictionary.guesses import Guess
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.copies import cohorts_folder
 from fedeffect.site.findings import Finding
-from fedeffect.site.omop.cohorts import allowance
+from fedeffect.site.home import SiteHome
+from fedeffect.site.omop.cohorts import allowance, versions_in
+from fedeffect.support.checked import Damaged
 
 _SPILL = "tmp_spill__"  # a name that `copies.sweep_checks` knows
+_RECENT, _FEW = 5, 11  # cohorts, and patients
 
 
 def check_omop(
@@ -49,3 +54,30 @@ def check_omop(
     return findings + [
         Finding("warning" if each.is_serious else "note", each.table, each.message) for each in faults
     ]
+
+
+def recent_doubts(home: SiteHome) -> Iterator[Finding]:
+    """The exact counts behind the cohorts that were last used. Studies are told only rough ones."""
+    said = set()
+    for version in versions_in(cohorts_folder(home))[:_RECENT]:
+        try:
+            cohort = StoredCohort(cohorts_folder(home) / version, has_history=False)
+        except Damaged:  # or the node has just deleted it
+            continue
+        stated, (first, second) = cohort.provenance, cohort.manifest.design.arms
+        for doubt in sorted(stated.doubts, key=lambda each: not each.could_matter):
+            name = doubt.concept_set
+            if doubt.patients is None or (about := (stated.set_hashes.get(name or ""), doubt.reason)) in said:
+                continue
+            said.add(about)
+            used = f" {stated.set_people.get(name, 0):,} people have a record that counts." if name else ""
+            example = f" The commonest is {doubt.example[0]}." if doubt.example else ""
+            bound = (
+                "You have accepted it." if doubt.tolerated is None else f"It counts from {doubt.tolerated:,}."
+            )
+            yield Finding(
+                "warning" if doubt.could_matter and doubt.patients >= _FEW else "note",
+                doubt.column or name,
+                f"Patients with {doubt.reason}, in the cohort of {first} and {second}: {doubt.patients:,}."
+                f"{example}{used} {bound}",
+            )

@@ -40,6 +40,14 @@ def allowance(resources: Resources, share: float = 1.0) -> Allowance:
     return Allowance(threads(resources), int(share * _ENGINE_SHARE * resources.memory_mb), resources.disk_mb)
 
 
+def versions_in(folder: Path) -> list[str]:
+    used = {}
+    for each in folder.glob("?" * 64):
+        with suppress(FileNotFoundError):
+            used[each.name] = each.stat().st_mtime_ns
+    return sorted(used, key=used.__getitem__, reverse=True)
+
+
 class Cohorts:
     """Each is synced before a study begins on it, since it cannot be compiled again once the source changes.
 
@@ -59,11 +67,7 @@ class Cohorts:
 
     def versions(self) -> list[str]:
         """The versions on disk, sound or not, with the last used first."""
-        used = {}
-        for folder in self.folder.glob("?" * 64):
-            with suppress(FileNotFoundError):
-                used[folder.name] = folder.stat().st_mtime_ns
-        return sorted(used, key=used.__getitem__, reverse=True)
+        return versions_in(self.folder)
 
     def open(self, version: str) -> StoredCohort | None:
         """None if it is gone or damaged."""

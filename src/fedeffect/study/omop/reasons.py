@@ -26,12 +26,15 @@ REASONS: dict[str, Reason] = {
     "posthumous records": Reason(
         "many of its records are dated just after the patient's death, and would not count"
     ),
+    "rough dates": Reason(
+        "many of its records are dated by their month or year alone, and so seem to come before the treatment"
+    ),
     "unended records": Reason(
         "many of its records end on a date that stands for unknown, and would last for ever", 0.5
     ),
     "blank ends": Reason(
-        "many of those records have no visit_end_date, or no drug_exposure_end_date or days_supply, and "
-        "would last one day"
+        "many of those records have no usable visit_end_date, or drug_exposure_end_date or days_supply, so "
+        "their lengths are not known"
     ),
     "one-day records": Reason(
         "it rests on stays or exposures that nearly all end on the day when they start", 0.1, stops="never"
@@ -57,6 +60,12 @@ REASONS: dict[str, Reason] = {
         remedy="Add its id to the set's `results`, or else to its `ignored_results`",
         stops="if it selects",
     ),
+    "unlisted results": Reason(
+        "many patients have only records with results that it does not list",
+        0.1,
+        "Add any that should count to the set's `results`, and the rest to its `ignored_results`",
+        "never",
+    ),
     "other units": Reason(
         "many patients have values only in another unit{example}, or in none",
         0.05,
@@ -67,6 +76,9 @@ REASONS: dict[str, Reason] = {
         "many hospital visits are recorded as another kind{example}, which that set omits",
         remedy="Add that kind to the set's `include`, or else to its `exclude`",
         stops="if it selects",
+    ),
+    "unmapped visits": Reason(
+        "many visits of several nights have no standard concept, and may be admissions", stops="if it selects"
     ),
     "other names": Reason(
         "it lists a local concept id, whose name here{example} is not the one that most sites give it",
@@ -79,7 +91,10 @@ REASONS: dict[str, Reason] = {
         stops="if it selects",
     ),
     "unplaced concepts": Reason(
-        "many records in its tables have a concept that is not standard, and maps to none", 0.1, stops="never"
+        "many records in its tables have a concept that is not standard and maps to none, or that "
+        "concept_ancestor lacks",
+        0.1,
+        stops="never",
     ),
     "unmapped records": Reason(
         "in some months many more records than usual have no standard concept", 0.05, stops="never"
