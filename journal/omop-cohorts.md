@@ -115,6 +115,8 @@ that the weights leave, since the worst flags still differ by 0.06, but did not 
 
 ## A refresh that pauses
 
+The hospital now [says when an export is whole](refresh.md), which replaced this guess.
+
 Files that changed during a compilation were caught, but half-replaced files that lay still looked finished.
 
 | Option | Fault |

@@ -1066,6 +1066,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [concept-relationship-stops-site](concept-relationship-stops-site.md) | `concept_relationship_stops_site` |
 | [folder-of-text-files-is-no-site](folder-of-text-files-is-no-site.md) | `folder_of_text_files_is_no_site` |
 | [four-mismatches-with-libraries](four-mismatches-with-libraries.md) | Wide decimals, brackets in a folder's name, two errors of PostgreSQL, and `tzdata` |
+| [overlapping-part-passes-for-backup](overlapping-part-passes-for-backup.md) | `overlapping_part_passes_for_backup` (W73) |
 | [three-bands-refused](three-bands-refused.md) | `three_bands_refused` |
 | [thousands-points-read-as-decimals](thousands-points-read-as-decimals.md) | `thousands_points_read_as_decimals` (W80) |
 | [second-census-lost-the-models](second-census-lost-the-models.md) | A Census that was repeated at every site lost the models |

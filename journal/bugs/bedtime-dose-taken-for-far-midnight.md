@@ -6,4 +6,6 @@
 
 **Fix.** None. With `time_zone` it is read rightly. To ask would stop every sound table of local midnights in UTC, which the controls of `unused_stamp_undoes_eastern_midnights` and `omop_midnights_moved_in_some_tables` forbid.
 
-**Test.** `test_one_hour_that_is_a_neighbouring_zone_s_midnight_is_asked_about`, an expected failure.
+After 0.6.0, results [list that reading as a guess](../what-a-stored-time-means.md#the-evidence-drafts-and-the-hospital-declares) until the hospital declares its zone.
+
+**Test.** `test_one_hour_that_is_another_zone_s_midnight_is_listed_until_it_is_declared`.

@@ -116,3 +116,15 @@ def test_a_part_is_asked_about_however_much_of_the_table_it_repeats(tmp_path, re
         cdm.compiled(folder, tmp_path)
     file.rename(folder / f"_{file.name}")
     assert cdm.compiled(folder, tmp_path).rows == 600
+
+
+def test_a_part_is_asked_about_where_dates_were_shifted_past_2099(tmp_path, database):
+    folder, rows = (
+        database.write(tmp_path / "cdm"),
+        database.table(CONDITIONS).to_pandas(date_as_object=False),
+    )
+    rows["condition_start_date"] += pd.Timedelta(days=50_000)
+    save(rows[::2], folder / f"{CONDITIONS}.parquet")
+    save(rows[1::2], folder / "clinics.csv")
+    with pytest.raises(Unreadable, match="clinics"):
+        cdm.compiled(folder, tmp_path)

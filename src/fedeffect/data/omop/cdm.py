@@ -114,10 +114,7 @@ TABLES = (PERSON, PERIOD, DEATH, *EVENTS.values(), CONCEPT, ANCESTOR, RELATIONSH
 SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""
 
-NEVER = 47_117  # 1 January 2099, in days from 1970
 UNREAD = 2**31 - 1
 """Stands for the ends of records in a batch that has an unreadable one. Most studies never need them."""
-LONG_AGO, DAYS_ZERO = -25_567, (0, -3653)
-IS_UNDATED = f"coalesce(day <= {LONG_AGO} OR day IN {DAYS_ZERO} OR day >= {NEVER}, true)"
-"""No date, one up to 1900-01-01, the day zero of Unix or of SAS, or one that stands for never."""
+LONG_AGO = -25_567  # 1 January 1900, in days from 1970
 DAYS_AFTER_DEATH = 60  # by the CDM's convention, later care casts doubt on the date

@@ -128,7 +128,7 @@ def _records(table: cdm.CdmTable, rows: str, *others: str) -> str:
     """Those that a study could use."""
     person, concept, day = (name or "1" for name in _identity(table))
     selected = ", ".join([person, f"{concept} AS concept", f"{day} AS day", *others])
-    usable = f"person IS NOT NULL AND concept <> 0 AND NOT {cdm.IS_UNDATED}"
+    usable = f"person IS NOT NULL AND concept <> 0 AND day > {cdm.LONG_AGO}"
     return f"(FROM (SELECT {selected} FROM {rows}) WHERE {usable})"
 
 
