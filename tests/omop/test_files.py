@@ -183,6 +183,7 @@ def test_tables_may_be_txt_files_and_a_note_is_no_table(tmp_path, database):
     [
         ("concept_relationship.csv", "concept_id_1,concept_id_2,relationship_id\n1,2,Maps to\n"),
         ("concept_relationship.csv", "1,2,Maps to,19700101,20991231,\n" * 9),
+        ("concept_relationship.csv.7z", "7z"),
         ("CONCEPT_SYNONYM.csv", "concept_id,concept_synonym_name,language_concept_id\n1,x,2\n"),
         ("concept_counts.csv", "concept_id,records\n1,2\n"),
     ],

@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import lru_cache
 from itertools import islice
 from pathlib import Path
@@ -26,7 +26,6 @@ _UNREAD_TABLES = (
     "concept_class",
     "concept_metadata",
     "concept_recommended",
-    "concept_relationship",
     "concept_synonym",
 )
 """The standard tables whose names begin with that of one which is read."""
@@ -60,7 +59,11 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
         found = _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower())
         if found and found[1] in _NAMES and not _is_a_note(found[1], path):
             named.setdefault(found[1], {})[path] = found[2]
-    tables = {name: files for name, endings in named.items() if (files := _files(folder, name, endings))}
+    tables = {}
+    for name, endings in named.items():
+        with suppress(TableError) if name == cdm.RELATIONSHIP.name else nullcontext():  # as in `loader.load`
+            if files := _files(folder, name, endings):
+                tables[name] = files
     for table in (cdm.PERSON, cdm.PERIOD):
         if table.name not in tables:
             raise TableError(f"{folder} holds OMOP tables, but not the table {table.name}.")
