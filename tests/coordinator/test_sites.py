@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from fedeffect.console import wording
-from fedeffect.coordinator.scheduling import delays, rounds
-from fedeffect.coordinator.services import receipts
+from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.services import delays, receipts
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.wire import api, site_api
 from tests.coordinator.toy import COLUMNS, Analyst

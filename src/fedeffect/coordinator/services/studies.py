@@ -11,9 +11,9 @@ from cachetools import LRUCache
 
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
-from fedeffect.coordinator.scheduling.delays import awaited, delays
 from fedeffect.coordinator.scheduling.rounds import EVERY_SITE
 from fedeffect.coordinator.services import listing
+from fedeffect.coordinator.services.delays import awaited, delays
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.dictionary import latest_edition
 from fedeffect.coordinator.services.room import ANY_SITE, check_room

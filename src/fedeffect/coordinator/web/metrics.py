@@ -5,7 +5,7 @@ from collections.abc import Callable
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 
 from fedeffect.coordinator.replica import Coordinator
-from fedeffect.coordinator.scheduling.delays import SlowStudies
+from fedeffect.coordinator.services.delays import SlowStudies
 from fedeffect.coordinator.waiting import now
 
 BUCKETS_S = (0.001, 0.005, 0.02, 0.05, 0.2, 1.0, 5.0, 30.0)
