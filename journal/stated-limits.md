@@ -45,6 +45,11 @@ I expected to delete the Census's widening of default bounds, and the rehearsal.
 
 Under the default, a patient whose outcomes are extreme can count for less than the stated number. The warning says so.
 
+## The privacy budget
+
+Two studies that differ only in the limit differ by some rows of the patients who pass it, and the budget does not see that: 60 such studies were all answered, where 22 are if a whole patient is left out.
+Release 0.6.0 also answers all 60 if the cohort's condition leaves out one of her rows, so the key gives an analyst no new power. It is listed as K30.
+
 ## Tests
 
 `tests/pooled/test_stated_limits.py`. Three expected failures asked a default study to count patients whom it must hide. `test_two_extreme_outcomes_stay_in_the_mean_within_stated_bounds`, and the case of two patients in

@@ -100,3 +100,12 @@ async def test_a_standbys_log_has_an_answer_that_left_and_was_never_counted(tmp_
         site.start()
         await site.script.ask("next", first_step(question(seed=1)))
         assert "uncounted" in {entry.study for entry in operator.release_log(site.home.path)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K30: the same patients are in both sums")
+@pytest.mark.parametrize("first_only", [{"cohort": "visit = 1"}, {"rows_per_patient": 1}])
+def test_studies_that_differ_by_one_of_a_patients_rows_are_held(first_only):
+    random, who = np.random.default_rng(0), np.append(np.arange(1000), 17)
+    columns = {"patient_id": who, "age": 18 + who % 77, "drug": who % 3 == 0, "visit": [1] * 1000 + [2]}
+    table = MemoryTable.of(columns | {"died": random.random(len(who)) < 0.3})
+    assert answered(in_turn({}, first_only)[:60], table) < 60
