@@ -87,26 +87,6 @@ def test_the_histogram_of_overlap_has_about_the_true_tails(tmp_path):
     assert np.sqrt(np.cov(middles, fweights=counts)) == pytest.approx(propensities.std(), rel=0.2)
 
 
-def test_a_small_cohorts_interval_allows_for_the_codes_that_it_could_not_learn(tmp_path):
-    effects = [estimate_of(tmp_path, (1500,), seed=seed, usual_days=500).effect for seed in range(6)]
-    assert np.mean([effect.estimate for effect in effects]) > 0.02
-    assert sum(effect.low < 0 < effect.high for effect in effects) >= 5
-    below, above = np.mean(
-        [(each.estimate - each.low, each.high - each.estimate) for each in effects], axis=0
-    )
-    assert 2.2 * above < below < 4 * above
-
-
-def test_a_small_cohorts_secondary_outcome_allows_for_them_too(tmp_path):
-    study = cdm.study(secondary_outcomes=["nail"], concepts={"nail": [cdm.NAIL]})
-    estimates = [estimate_of(tmp_path, (1500,), seed=seed, study=study, usual_days=500) for seed in range(6)]
-    effects = [each.secondary_outcomes["nail"].effect for each in estimates]
-    assert sum(effect.low < 0 < effect.high for effect in effects) >= 5
-    below = np.mean([each.estimate - each.low for each in effects])
-    above = np.mean([each.high - each.estimate for each in effects])
-    assert 1.3 * above < below < 4 * above
-
-
 def test_trimming_removes_about_as_many_patients_as_are_truly_out_of_range(tmp_path):
     study = STUDY | {"trim": [0.3, 0.7]}
     estimate, propensities = study_of(tmp_path, (2500, 2500), study=study, confounding=0.6)

@@ -27,7 +27,6 @@ from fedeffect.learner.site import answers as learning
 from fedeffect.learner.site.open_parts import open_part
 from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.learner.site.sparse import answers as sparse_learning
-from fedeffect.learner.site.sparse.doubts import WithDoubts
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_steps import with_own_steps
 from fedeffect.learner.site.sparse.scores import Scored
@@ -155,9 +154,7 @@ def _site_models(request: Message, cohort: _Rows) -> SiteFit:
     core = core_of(request)
     core = with_header(core, replace(header_of(core), step="score", features=0, method=METHOD))
     key = sha256(core.encode()), cohort.encoded.coding
-    fit = cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
-    model = SparseModel.of(request)
-    return WithDoubts(fit, model) if model else fit
+    return cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
 
 
 def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:

@@ -1,7 +1,7 @@
 """The bias that an outcome may keep, from codes that a small cohort could not learn.
 
-The evidence is how far weighting moved it. The main outcome needs less, since its model gives evidence too. A
-negative control gets none, since it is there to show bias. journal/sparse-doubts.md has the trials.
+The evidence is how far weighting moved it. A negative control gets none, since it is there to show bias.
+journal/small-omop-studies.md has the trials.
 """
 
 import math
@@ -9,20 +9,22 @@ import math
 from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.exact.maths import total
-from fedeffect.messages.learner.bias_rule import unlearned_beyond_weighting
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score.plan import Measure
 
-_BY_MODEL = 0.6  # up to this share, the main outcome's own evidence is enough
+_UNLEARNED = 0.3  # the bias that rare codes leave, over what weighting removes
+_SCARCE = 710.0  # the information on treatment above which they leave less
+_FURTHEST_MOVE = 2.0
+"""In standard errors. A further move comes from covariates that are strong enough to be learned in full."""
 
 
 def unlearned_shares(request: PooledScore) -> dict[int, float]:
     """By the outcome's number: its bias, as a share of `weighting_move`."""
     if request.sparse is None:
         return {}
-    other = unlearned_beyond_weighting(request.sparse.information)
-    main = max(other - _BY_MODEL, 0.0) / (1 - _BY_MODEL)
-    return dict(enumerate([main] + [other] * len(request.question.secondary_outcomes or ())))
+    scarcity = _SCARCE / max(request.sparse.information, _SCARCE)
+    share = _UNLEARNED * scarcity * scarcity
+    return dict.fromkeys(range(1 + len(request.question.secondary_outcomes or ())), share)
 
 
 def weighting_move(totals: Pooled, measure: Measure, risks: TwoArms) -> float:
@@ -36,4 +38,5 @@ def weighting_move(totals: Pooled, measure: Measure, risks: TwoArms) -> float:
     weighted = own.rates.values * own.rates.denominators / main.rates.denominators
     control, treated = weighted - events.values / times.values
     rates = max(float(total(weighted)), 2 * math.sqrt(total(own.rates.noise)), 1e-9)
-    return float((treated - control) * max(float(total(risks.values)), 0.0) / rates)
+    move = float((treated - control) * max(float(total(risks.values)), 0.0) / rates)
+    return math.copysign(min(abs(move), _FURTHEST_MOVE * risks.standard_error()), move)

@@ -12,9 +12,6 @@ EVIDENCE = ("weak terms", "balancing")
 """The rows of `Fitted.evidence`: how far each of the last refinements moved the estimate."""
 
 _FURTHER = 2.0
-_UNLEARNED = 0.3  # the bias that rare codes leave, over what weighting removes
-_SCARCE = 710.0  # the information at which they leave that much
-_AMPLE = 9000.0  # from which they leave too little to widen an interval by a hundredth
 
 
 def least_strong(rows: int, scored: int) -> float:
@@ -24,23 +21,6 @@ def least_strong(rows: int, scored: int) -> float:
     where so many rows are `scored`.
     """
     return 40 + 0.15 * rows / math.sqrt(max(scored, rows))
-
-
-def unlearned_beyond_weighting(information: float) -> float:
-    """For a further outcome: the bias that unlearned codes may leave, over what weighting removed.
-
-    The less `information` the rows hold on treatment, the more codes are too rare to be learned.
-    journal/sparse-doubts.md has the trials.
-    """
-    if information >= _AMPLE:
-        return 0.0
-    scarcity = _SCARCE / max(information, 1.0)
-    return min(_UNLEARNED * scarcity * min(scarcity, 1.0), 1.0)
-
-
-def unlearned_share(information: float) -> float:
-    """How much of the move that the history's score makes counts as that of weak terms."""
-    return min(unlearned_beyond_weighting(information), 1 / _FURTHER)
 
 
 def further_move(evidence: Floats, noise_variances: Floats) -> float:

@@ -37,11 +37,11 @@ class Descent:
     @classmethod
     def probed(cls, trial: Floats, gradient: Measured, change: Measured, diagonal: Floats) -> "Descent":
         """At zero, after a first step that served only to learn the curvature."""
-        at_zero = Measured(gradient.values - change.values, gradient.variances)
+        at_zero = Measured(gradient.values - change.values, gradient.variances + change.variances)
         none = np.zeros((0, len(trial)))
         return cls(np.zeros_like(trial), at_zero, diagonal, none, none)._taught(trial, change)
 
-    def given(self, trial: Floats, gradient: Measured, change: Measured, penalty: float) -> "Descent":
+    def given(self, trial: Floats, gradient: Measured, change: Measured, penalties: Floats) -> "Descent":
         """After a round at `trial`. It moves only as far towards it as lowers the penalised loss."""
         carried = self.gradient.variances + change.variances
         share = (carried + _TINY) / (carried + gradient.variances + _TINY)  # of the new one
@@ -51,7 +51,7 @@ class Descent:
         curvature = float(linalg.dot(step, change.values))
         points = self.at + _FRACTIONS[:, None] * step
         losses = _FRACTIONS * (linalg.dot(step, at_start) + _FRACTIONS * curvature / 2)
-        best = int(np.argmin(losses + penalty * total(np.abs(points))))
+        best = int(np.argmin(losses + total(penalties * np.abs(points))))
         averaged = Measured(at_start + _FRACTIONS[best] * change.values, share * gradient.variances)
         return replace(self, at=points[best], gradient=averaged)._taught(step, change)
 
@@ -62,9 +62,9 @@ class Descent:
         steps = np.vstack([self.steps, step])
         return replace(self, steps=steps, changes=np.vstack([self.changes, change.values]))
 
-    def proposal(self, penalty: float) -> tuple[Floats, float]:
+    def proposal(self, penalties: Floats) -> tuple[Floats, float]:
         """The minimum of the penalised quadratic model, and that model's curvature along the step to it."""
-        free = np.flatnonzero((self.at != 0) | (np.abs(self.gradient.values) > _NEAR * penalty))
+        free = np.flatnonzero((self.at != 0) | (np.abs(self.gradient.values) > _NEAR * penalties))
         trial = np.zeros_like(self.at)
         if not len(free):
             return trial, 0.0
@@ -73,7 +73,7 @@ class Descent:
         model = replace(model, vectors=model.vectors[:, free])
         scales = scales[free]
         start = self.at[free] / scales
-        goal = _minimum(model, start, self.gradient.values[free] * scales, penalty * scales)
+        goal = _minimum(model, start, self.gradient.values[free] * scales, penalties[free] * scales)
         trial[free] = goal * scales
         return trial, float(linalg.dot(goal - start, model.times(goal - start)))
 

@@ -15,6 +15,7 @@ from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, Request
 _STRIDE = 5.0  # as a multiple of the usual change in a patient's chance
 _LEAST_STRIDE = 0.125
 _LEAST_INFORMATION = 0.001
+_PROHIBITIVE = 1e6  # a penalty
 
 
 @dataclass(frozen=True, eq=False)
@@ -24,10 +25,18 @@ class Fit:
     rows: float  # the most that have answered one step
     information: float  # of a usual row, on the intercept
     signal: float  # the score's chi-squared, over the rows
+    is_relaxed: bool = False
+    """Whether the lasso has chosen its columns. Those then have no penalty, and the rest stay at zero."""
+
+    @property
+    def penalties(self) -> Floats:
+        if self.is_relaxed:
+            return np.where(self.descent.at != 0, 0.0, _PROHIBITIVE)
+        return np.full(len(self.descent.at), self.penalty)
 
     def proposal(self) -> tuple[Floats, float]:
         """The next point to try, and the stride of the step to it."""
-        point, curvature = self.descent.proposal(self.penalty)
+        point, curvature = self.descent.proposal(self.penalties)
         usual_change = math.sqrt(max(curvature, 0.0) * self.information)
         return point, min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
 
@@ -59,7 +68,9 @@ def stepped(earlier: Fit | None, request: Request, m: int, groups: Groups, sprea
         known = earlier.descent.gradient
         known = replace(known, variances=known.variances + diagonal * (1 / earlier.rows - 1 / rows))
         descent = replace(earlier.descent, gradient=known, diagonal=diagonal)
-        descent = descent.given(trial, gradient, change, earlier.penalty)
+        descent = descent.given(trial, gradient, change, earlier.penalties)
+        if earlier.is_relaxed:
+            return replace(earlier, descent=descent, rows=rows, information=information, signal=signal)
     share = (1.0, 1 - groups.treated_share, groups.treated_share)[m]
     penalty = chosen_penalty(descent, rows, share, signal if earlier and m == TREATMENT else None)
     return Fit(descent, penalty, rows, information, signal)

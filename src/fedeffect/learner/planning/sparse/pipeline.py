@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.planning.sparse import vetting
 from fedeffect.learner.planning.sparse.fitting import Fit, stepped
+from fedeffect.learner.planning.sparse.penalty import FEW_ROWS, SMALL_ROWS
 from fedeffect.learner.planning.trust import Groups
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
@@ -24,7 +25,7 @@ from fedeffect.messages.learner.sparse.request import (
 )
 from fedeffect.messages.sums import Total
 
-STEPS = 10
+STEPS, _SMALL_STEPS = 10, 6
 _MOST_LOST = 3  # rounds in which no total opened
 _LEAST_PATIENTS = 11
 _SURE = 4.0
@@ -147,8 +148,11 @@ def _after_step(state: State, groups: Groups) -> State | SparseModel:
     earlier = state.fits or [None] * len(request.strides)
     fits = tuple(stepped(fit, request, m, groups, state.spread) for m, fit in enumerate(earlier))
     model = _with_scales(_with_fits(state.model, request, fits), slice(-1), groups)
-    if state.steps + 1 == STEPS:
+    left = (_SMALL_STEPS if state.rows < SMALL_ROWS else STEPS) - state.steps - 1
+    if not left:
         return model
+    if left == 1 and state.rows < FEW_ROWS:  # in more rows, shrinkage leaves too little bias to matter
+        fits = tuple(replace(fit, is_relaxed=m == TREATMENT) for m, fit in enumerate(fits))
     points, strides = zip(*(fit.proposal() for fit in fits), strict=True)
     pairs = [_coefficients(fit.descent.at, point) for fit, point in zip(fits, points, strict=True)]
     request = replace(request, coefficients=np.array(pairs), strides=strides)
@@ -189,6 +193,7 @@ def _with_fits(model: SparseModel, request: Request, fits: Sequence[Fit]) -> Spa
         penalty=propensity.penalty * propensity.rows,
         information=propensity.information * propensity.rows,
         optimism=propensity.optimism,
+        is_relaxed=propensity.is_relaxed,
     )
 
 
