@@ -193,7 +193,7 @@ def _with_fits(model: SparseModel, request: Request, fits: Sequence[Fit]) -> Spa
         penalty=propensity.penalty * propensity.rows,
         information=propensity.information * propensity.rows,
         optimism=propensity.optimism,
-        is_relaxed=propensity.is_relaxed,
+        is_small=propensity.rows < SMALL_ROWS,
     )
 
 

@@ -22,7 +22,7 @@ _KEY = "sparse_model"
 _OVERFIT = 0.65
 """Taking so much of its optimism off a score's slope leaves the variance that is not chance's. It would be
 0.5 for a score with little chance in it, and 0.7 for one that is four fifths chance."""
-_OVERFIT_IF_RELAXED = 0.42
+_OVERFIT_IF_SMALL = 0.42
 """A small study's score also misses some of the true variance: journal/small-omop-studies.md."""
 
 
@@ -50,8 +50,8 @@ class SparseModel:
     """The sum of e (1 - e) over the rows that were fitted, for their propensities e."""
     optimism: float = 0.0
     """The slope that chance alone gives the propensity's score on those rows."""
-    is_relaxed: bool = False
-    """Whether the columns that the propensity's lasso chose were fitted again with no penalty."""
+    is_small: bool = False
+    """Whether it was fitted on so few rows that many codes could not be listed."""
     named: tuple[NamedFlag, ...] = ()
     decisive_domains: tuple[Domain, ...] = ()
     """The optional domains that may hold a flag which clearly sways the treatment."""
@@ -73,7 +73,7 @@ class SparseModel:
 def with_scores(problem: Problem, model: SparseModel) -> Problem:
     """The dense learner's problem, when the scores follow the other rows of `ModelRows.codes`."""
     scores = [Covariate()] * len(model.scales)
-    share = _OVERFIT_IF_RELAXED if model.is_relaxed else _OVERFIT
+    share = _OVERFIT_IF_SMALL if model.is_small else _OVERFIT
     overfit = share * model.optimism * float(model.scales[TREATMENT]) / CODE_UNIT
     scores[TREATMENT] = Covariate(overfit=overfit)
     return replace(problem, covariates=(*problem.covariates, *scores))
