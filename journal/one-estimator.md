@@ -53,6 +53,16 @@ Its error went from 1.80 of the oracle's standard errors to 1.62, and its width 
 
 Polynomials alone left it 0.46 from the main outcome's estimate, which is no gain. The steps were chosen after seeing these worlds, so a threshold between two of them is the fairer figure.
 
+**Less noise on a rare outcome.** Its events are in three sums, each with its own noise, and the score read only one. So its risks are moved towards those of its hazards, as far as noise explains the gap.
+Cells are the secondary risk differences' error and width over a pooled analysis's, and their coverage, in `benchmarks.accuracy.omop` with 79 secondary outcomes.
+
+| World | 0.6.0 | The score alone | With that step |
+|---|---|---|---|
+| `4`, 10 draws | 1.38, 1.45, 97% | 1.52, 1.39, 97% | 1.26, 1.30, 96% |
+| `8 --on-treatment`, 5 draws | 1.10, 1.19, 94% | 1.14, 1.23, 94% | 1.14, 1.22, 93% |
+
+The pooled analysis covers 95 and 93% there. Other changes of this release redrew the noise between the last two columns.
+
 ## Wrong guesses
 
 - **That products could be offered only among the columns that passed the screen.** A covariate that acts only in a product never passes. A continuous outcome was then 1.8 times as wide as in the main role. Products of the 12 leading covariates are now screened too.

@@ -13,6 +13,7 @@ from fedeffect.planning import score_plan
 from tests.estimation.pipeline.test_noise import draft_of
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.pooled.test_at_risk import after_earlier_bleeds
+from tests.scoring.worlds import plan_of, pooled, survival
 
 EXACT = Limits(mu=1000)
 
@@ -129,3 +130,13 @@ def test_the_gradients_that_become_coefficients_tell_no_more_of_an_outcome_than_
         steps = (draft_of(request, changed).sums - usual) / layout.noise_steps
         told.append(np.square(steps[layout.places["gradient 0"]]).sum())
     assert 0.05 < max(told) < 0.13
+
+
+def test_a_rare_outcomes_risks_have_less_noise_than_their_own_sums_and_say_so():
+    rows, _ = survival(np.random.default_rng(0), 2000, rate=0.004, others=1)
+    plan = plan_of(rows)
+    draws = [pooled(rows, plan=plan, limits=Limits(secret=str(draw))) for draw in range(60)]
+    risks = [each.means(plan.measures()[-1]) for each in draws]
+    spread = np.std([each.values for each in risks], axis=0).mean()
+    assert spread < 0.85 * np.sqrt(draws[0].part("means 0.1").variances[2:4]).mean() / rows.rows
+    assert spread == pytest.approx(np.sqrt([each.noise for each in risks]).mean(), rel=0.2)

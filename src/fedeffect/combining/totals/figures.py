@@ -20,6 +20,8 @@ from fedeffect.support.caching import cached_property
 
 T = TypeVar("T")
 
+UNSHARED = 0.5  # at most, of the sampling variance of two estimates of one risk from the same rows
+_SURE = 2.5  # deviations, beyond which their gap is taken for a bias of the weights
 _MOST_SPENT = 0.9  # of the rows' degrees of freedom
 
 
@@ -59,6 +61,8 @@ class Pooled:
         arms = self._scored(measure)
         if arms is None or measure.what.kind != "survival":
             return arms
+        if measure.outcome and not (measure.borrows_course or measure.has_swings):
+            return self._steadied(measure, arms)
         parts = added(self.batches, *(f"{kind} 0.{measure.outcome}" for kind in PARTS))
         everyone = self._scored(self.plan.headline) if measure.population else arms
         if not (parts and everyone and (followed := self.part("followed"))):
@@ -66,6 +70,23 @@ class Pooled:
         reached = followed.values[sealed.REACHED] / np.sqrt(followed.variances[sealed.REACHED] + 0.1)
         unseen, lateness, uncarried = parts
         return with_borrowed_course(arms, everyone, unseen, lateness, uncarried, reached)
+
+    def _steadied(self, measure: Measure, risks: TwoArms) -> TwoArms:
+        """A rare outcome's risks, less the part of their noise that its hazards show.
+
+        The main outcome's curve is moved to end at its risks, so those must not depend on it.
+        """
+        part, course = self.part(f"means {measure.name}"), self.course(measure)
+        if part is None or course is None:
+            return risks
+        by_hazards = course.risks(len(course.edges) - 1)
+        noise = part.variances[NUMERATORS] / np.square(risks.denominators)
+        gap = by_hazards.values - risks.values
+        by_chance = noise + by_hazards.noise + UNSHARED * np.diag(risks.sampling)
+        gain = noise / np.maximum(by_chance, np.square(gap / _SURE))
+        left = risks.noise - gain * (2 - gain) * noise + gain * gain * by_hazards.noise
+        one_event = np.minimum(risks.noise, np.square(measure.usual_weight / risks.denominators))
+        return replace(risks, values=risks.values + gain * gap, noise=np.maximum(left, one_event))
 
     def _scored(self, measure: Measure) -> TwoArms | None:
         part = self.part(f"means {measure.name}")

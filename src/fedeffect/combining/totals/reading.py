@@ -9,7 +9,7 @@ import numpy as np
 
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.cut_outcomes import Cut
-from fedeffect.combining.totals.figures import Pooled
+from fedeffect.combining.totals.figures import UNSHARED, Pooled
 from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.positivity import EMPTY, MOST_WITHOUT_CHOICE, barred_tails, emptiness
 from fedeffect.combining.totals.ratios import TwoArms
@@ -30,7 +30,6 @@ mean. It is a judgement, and sets the width of the bounds where an arm is empty.
 
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
-_UNSHARED = 0.5  # at most, of the sampling variance of two estimates of one risk from the same rows
 FEW_EVENT_FREE = 0.05  # an arm with a smaller share of such patients has next to no follow-up to lack
 _MANY_EVENT_FREE = 0.15
 _MOST_LATE_RISE = 5.0
@@ -292,7 +291,7 @@ class Reading:
             return np.zeros(2)
         end = course.risks(len(course.edges) - 1)
         gap = risks.values - end.values
-        chance = risks.noise + end.noise + _UNSHARED * np.diag(risks.sampling + end.sampling)
+        chance = risks.noise + end.noise + UNSHARED * np.diag(risks.sampling + end.sampling)
         is_sure = (gap * gap > _SURE * _SURE * chance).any()
         return is_sure * gap / np.maximum(end.values, np.sqrt(chance))
 
