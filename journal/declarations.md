@@ -69,3 +69,6 @@ So those rules stay, as the source of the draft's values. No kind of `accept` is
 | W8 | `test_seven_sites_of_eight_that_have_only_a_confounders_proxy_are_always_set_aside` | `test_seven_sites_of_eight_that_left_out_a_confounder_are_nearly_always_set_aside` |
 
 The last asks for 18 draws of 20, where the old one asked for 10 of 10. Even when declared, the fourth draw's sites stay in.
+
+Two more marks on checks of coding were not strict. `test_a_reversed_flag_is_always_refused_among_a_few_thousand_patients` (P9) now tries up to 150 draws of swapped arms, of which 5 in the first 70 were not refused.
+Its case of a reversed outcome was refused in all 70, and stays in `test_a_reversed_flag_is_found_among_a_few_thousand_patients`. `test_with_noise_a_site_in_other_units_moves_the_standard_error_by_under_a_tenth` passed 70 draws of 70, so it lost its mark.

@@ -12,7 +12,7 @@ from tests.estimation.pipeline.wards import (
     EXACT,
     covers,
     entry,
-    on_some_draws,
+    known,
     run,
     wards,
 )
@@ -380,10 +380,12 @@ def reversed_flag(request):
     return column, estimates
 
 
-@on_some_draws("P9: the site was only set apart in 1 of 32 studies, and refused in all of them in 0.4.0")
-def test_a_reversed_flag_is_always_refused_among_a_few_thousand_patients(reversed_flag):
-    _, estimates = reversed_flag
-    assert all(refused(found) for found in estimates[:4])
+@known("P9: in about one study of fifteen, a site with swapped arms is not refused")
+def test_a_reversed_flag_is_always_refused_among_a_few_thousand_patients():
+    for seed in range(150):
+        sites = wards(400, 400, 400, seed=seed)
+        sites["site_1"]["treated"] = 1 - sites["site_1"]["treated"]
+        assert refused(run(sites).estimate)
 
 
 def test_a_reversed_flag_is_found_among_a_few_thousand_patients(reversed_flag):

@@ -11,7 +11,6 @@ from tests.estimation.pipeline.wards import (
     check,
     covers,
     entry,
-    on_some_draws,
     redrawn,
     rows_of,
     run,
@@ -166,7 +165,6 @@ def test_the_largest_site_in_other_units_is_flagged_and_spoils_nothing(recode):
     assert run(sites, EXACT).estimate.standard_error == pytest.approx(exact.standard_error, rel=0.05)
 
 
-@on_some_draws("the variance has noise: the ratio ran from 0.85 to 1.10, and stayed within 1% in 0.4.0")
 def test_with_noise_a_site_in_other_units_moves_the_standard_error_by_under_a_tenth():
     sites = wards(3000, 1000, 1000, 1000)
     sound = run(sites).estimate
