@@ -91,6 +91,16 @@ def test_borrowed_intervals_cover_on_average_when_sites_vary():
     assert 0.92 < np.mean(covered) < 0.98
 
 
+def test_a_family_of_small_sites_is_not_held_to_the_large_sites_spread():
+    """Its sites differ by half of a standard error, which only the large ones could have shown."""
+    covered = []
+    for seed in range(30):
+        each = draw(seed, shifts=SMALL_FAMILY * np.random.default_rng(seed).normal(1.5, 0.14, 24))
+        found = borrow(each.sums)
+        covered.append(np.square(found.effect - each.truth)[SMALL] < 1.96**2 * found.variance[SMALL])
+    assert np.mean(covered) > 0.93
+
+
 def test_small_sites_that_differ_borrow_from_each_other():
     draws = [draw(seed, shifts=SMALL_FAMILY) for seed in range(8)]
     found = borrow(draws[0].sums)

@@ -77,10 +77,13 @@ def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
     a, b = np.random.default_rng(1).normal(size=(2, 4000)).clip(-2.5, 2.5)
     profiles = MemoryTable.of({"a": a, "b": b})
     a, b = (profiles.read(name, 0, 4000) for name in "ab")
-    low, high = np.array([(each.low, each.high) for each in study(corner).predict(profiles)]).T
-    covered, beside = (low <= corner(a, b)) & (corner(a, b) <= high), (np.abs(a - 0.4) < 0.2) & (b < 0)
-    assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
-    assert np.median((high - low)[beside]) > 1.3 * np.median((high - low)[a < -0.5])
+    beside, widening = (np.abs(a - 0.4) < 0.2) & (b < 0), []
+    for draw in range(4):
+        low, high = np.array([(each.low, each.high) for each in study(corner, draw).predict(profiles)]).T
+        covered = (low <= corner(a, b)) & (corner(a, b) <= high)
+        assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
+        widening.append(np.median((high - low)[beside]) / np.median((high - low)[a < -0.5]))
+    assert np.median(widening) > 1.3
 
 
 def quick_sinusoid(draw):

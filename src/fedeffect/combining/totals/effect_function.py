@@ -62,6 +62,10 @@ class Regression:
             pull=self.pull[chosen],
         )
 
+    def without(self, coefficients: Floats) -> "Regression":
+        """With this function taken off the scores."""
+        return replace(self, pull=self.pull - linalg.matvec(self.gram, coefficients))
+
     @property
     def rows(self) -> float:
         return float(self.gram[0, 0] / (self.scales[0] * self.scales[0]))
@@ -125,13 +129,20 @@ class Posterior:
 class EffectFunction:
     likely: Posterior
     cautious: Posterior
+    likelihood: "Likelihood"
+    variances: Floats
+    """The likeliest prior's."""
+
+    def followed(self, coefficients: Floats) -> Floats:
+        """How far the cautious fit would follow each column's function, were it added to the scores."""
+        return linalg.matmul(self.cautious.covariance, linalg.matmul(self.likelihood.precision, coefficients))
 
     @classmethod
     def fit(cls, sums: Regression) -> "EffectFunction":
         prior = _Prior.at_first(sums)
         coefficients = sums.level
         for _ in range(_ROUNDS):  # the noise on the Gram matrix counts in proportion to the coefficients
-            evidence = _Evidence(sums, coefficients)
+            evidence = Likelihood(sums, coefficients)
             for _ in range(_STEPS):
                 prior = prior.likelier(evidence)
             coefficients = evidence.posterior(prior.variances).mean
@@ -142,6 +153,8 @@ class EffectFunction:
             evidence.posterior(
                 prior.raised(evidence, _FOR_INTERVALS) + _TAIL_DOUBT * tails + _UNSHRUNK * is_plain
             ),
+            evidence,
+            prior.variances,
         )
 
 
@@ -153,7 +166,7 @@ def _of_tails(sums: Regression, coefficients: Floats) -> Floats:
     return np.square([each.shapes[0].continues * slopes[each.traits] for each in sums.features[1:]])
 
 
-class _Evidence:
+class Likelihood:
     """The likelihood of the coefficients, as its precision and its gradient at zero.
 
     Its methods take the prior variances of all but the intercept, for unscaled features and an outcome of
@@ -164,7 +177,7 @@ class _Evidence:
         factor = linalg.cholesky(sums.pull_covariance(coefficients))
         whitened = linalg.solve_lower(factor, np.column_stack([sums.gram, sums.pull]))
         joint = linalg.matmul(whitened.T, whitened)
-        self._precision = joint[:-1, :-1]
+        self.precision = joint[:-1, :-1]
         self._gradient = joint[:-1, -1]
         self._units = sums.spread / sums.scales
 
@@ -172,6 +185,21 @@ class _Evidence:
         roots = self._roots(variances)
         found = self._standardised(roots)
         return Posterior(roots * found.mean, roots[:, None] * found.covariance * roots)
+
+    def log_marginal(self, variances: Floats) -> float:
+        """Of the sums, but for a constant."""
+        roots = self._roots(variances)
+        factor = linalg.cholesky(np.eye(len(roots)) + roots[:, None] * self.precision * roots)
+        whitened = linalg.solve_lower(factor, (roots * self._gradient)[:, None])[:, 0]
+        return float(linalg.dot(whitened, whitened) - linalg.log_determinant(factor)) / 2
+
+    def of_further(self, coefficients: Floats, variances: Floats) -> tuple[Floats, Floats]:
+        """The score and the information for a multiple of each column's function, beside the prior's."""
+        found = self.posterior(variances)
+        pulls = linalg.matmul(self.precision, coefficients)
+        scores = linalg.matvec(coefficients.T, self._gradient) - linalg.matvec(pulls.T, found.mean)
+        information = total(pulls * (coefficients - linalg.matmul(found.covariance, pulls)), 0)
+        return scores, np.maximum(information, 0.0)
 
     def learned(self, variances: Floats) -> tuple[Floats, Floats]:
         """The squares of the posterior means, and the fall in the covariance, both over the prior's."""
@@ -182,7 +210,7 @@ class _Evidence:
         return np.sqrt(np.append(_INTERCEPT, variances)) * self._units
 
     def _standardised(self, roots: Floats) -> Posterior:
-        covariance = linalg.inverse(np.eye(len(roots)) + roots[:, None] * self._precision * roots)
+        covariance = linalg.inverse(np.eye(len(roots)) + roots[:, None] * self.precision * roots)
         return Posterior(linalg.matvec(covariance, roots * self._gradient), covariance)
 
 
@@ -214,7 +242,7 @@ class _Prior:
     def variances(self) -> Floats:
         return linalg.matvec(self.weights.T, self.of_groups) + self.own
 
-    def likelier(self, evidence: _Evidence) -> "_Prior":
+    def likelier(self, evidence: Likelihood) -> "_Prior":
         """MacKay's step for each group, and half of Tipping's for each coefficient that stands out."""
         variances = self.variances
         squares, fall = evidence.learned(variances)
@@ -231,7 +259,7 @@ class _Prior:
             self, of_groups=np.clip(self.of_groups * growth, _LEAST, _INTERCEPT), own=(self.own + own) / 2
         )
 
-    def raised(self, evidence: _Evidence, by_kind: dict[Kind, float]) -> Floats:
+    def raised(self, evidence: Likelihood, by_kind: dict[Kind, float]) -> Floats:
         """The variances, with each kind's raised by standard errors from its Fisher information."""
         variances = self.variances
         _, fall = evidence.learned(variances)

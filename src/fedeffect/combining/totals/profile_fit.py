@@ -11,11 +11,12 @@ from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.barred_profiles import beyond_usual_allowance
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.counts import least_shown
-from fedeffect.combining.totals.effect_function import EffectFunction, Regression, positive_part, symmetric
+from fedeffect.combining.totals.effect_function import Regression, positive_part, symmetric
+from fedeffect.combining.totals.effect_steps import SteppedFunction
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.exact import linalg
-from fedeffect.exact.maths import Floats, floats, t_quantile, total
+from fedeffect.exact.maths import Floats, floats, ramp, t_quantile, total
 from fedeffect.messages.learner.problem import CODE_UNIT
 from fedeffect.messages.score.effect_features import UNIT, EffectFeatures
 from fedeffect.messages.score.effect_traits import SCORES, Bins, LevelTrait, NumberTrait, Trait
@@ -29,6 +30,9 @@ _LEAST_RATIO = 0.7
 _PROBES_CHANCE = 1.9
 """The probes' χ² passes so many times its degrees in one study of 200."""
 _BEYOND_LAST_OCTAVE = 3.0
+_EVIDENT = 1.5, 4.0
+"""Squared z scores. Noise alone can give a few waves a variance of their own, so the last octave counts only
+if its usual coefficient is evident, or the same traits' coarser ones are, as a jump's would be."""
 _NEARBY = (-0.2, -0.1, 0.0, 0.1, 0.2)  # normal scores
 
 
@@ -160,19 +164,27 @@ class ProfileFit:
         return self._values_at(self.bins)
 
     @cached_property
-    def function(self) -> EffectFunction:
-        return EffectFunction.fit(self.sums.scores.of(self.places))
+    def function(self) -> SteppedFunction:
+        return SteppedFunction.fit(self.sums.scores.of(self.places), self.bins)
+
+    def effects(self, values: Floats) -> tuple[Floats, Floats]:
+        """Each profile's estimate and its interval's centre, at these values of the features."""
+        function = self.function
+        of_steps = linalg.matvec(values, function.of_steps) + function.sharp_part(self.bins, self.values)
+        return function.smooth.likely.at(values) + of_steps, function.smooth.cautious.at(values) + of_steps
+
+    @cached_property
+    def _of_steps(self) -> Floats:
+        return self.function.doubt(self.bins, self.values)
 
     def intervals(self) -> list[Interval]:
         headline = self.sums.headline
         errors = np.sqrt(self.variance(self.values))
         critical = t_quantile(UPPER_95, headline.arms.degrees)
-        further = self.beyond_usual_allowance()
-        below, above = (
-            with_bias(critical, errors, np.maximum(each + further, 0.0)) for each in headline.allowances
-        )
-        likely = self.function.likely.at(self.values) + headline.correction
-        cautious = self.function.cautious.at(self.values)
+        allowances = floats(headline.allowances)[:, None] + self.beyond_usual_allowance()
+        below, above = with_bias(critical, errors, np.maximum(allowances, 0.0))
+        likely, cautious = self.effects(self.values)
+        likely += headline.correction
         ends = np.stack([likely, np.minimum(cautious - below, likely), np.maximum(cautious + above, likely)])
         return list(map(Interval, *(ends * headline.scaling.scale).tolist()))
 
@@ -181,9 +193,11 @@ class ProfileFit:
         plain = [at for at in self.places if at < self.sums.features.plain]
         influence = self.sums.scores.of(plain).solved(self.values[:, : len(plain)].T).T
         ratios = np.maximum(self.sums.relative_variance(plain, influence), _LEAST_RATIO)
-        return self.function.cautious.variance(values) * ratios + self._too_fine() + self._probed()
+        of_fit = self.function.smooth.cautious.variance(values) + self._of_steps[0]
+        return of_fit * ratios + self._too_fine() + self._probed()
 
     def beyond_usual_allowance(self) -> Floats:
+        """(below and above, profiles)."""
         reading = self.sums.reading
         plan = reading.totals.plan
         unfollowed = np.zeros(len(self.values))
@@ -193,7 +207,8 @@ class ProfileFit:
                     plan.headline
                 )
                 unfollowed = np.maximum(unfollowed, further * (bins == trait.bins(np.ones(1, np.int16))))
-        return unfollowed + beyond_usual_allowance(reading, self.sums.scores, self.places, self.values)
+        barred = beyond_usual_allowance(reading, self.sums.scores, self.places, self.values)
+        return unfollowed + barred + self._of_steps[1:]
 
     def _too_fine(self) -> Floats:
         """A jump has as much variance beyond the last wave as in the last octave, and in far less space."""
@@ -205,7 +220,14 @@ class ProfileFit:
                 for each in features
             ]
         )
-        last_octave = self.function.likely.mean * is_last
+        likely = self.function.smooth.likely
+        last_octave = likely.mean * is_last
+        squares = np.square(likely.mean) / linalg.diagonal(likely.covariance)
+        for traits in highest:
+            own = floats([each.traits == traits for each in features])
+            in_last = total(squares * own * is_last) / np.maximum(total(own * is_last), 1.0)
+            evident = ramp([in_last, total(squares * own * (1 - is_last))], *_EVIDENT).max()
+            last_octave[own > 0] *= math.sqrt(evident)
         scores = self.sums.scores.of(self.places)
         coarser = np.flatnonzero(is_last == 0).tolist()
         last_octave[coarser] -= scores.of(coarser).solved(
@@ -220,7 +242,7 @@ class ProfileFit:
         if not probes.count or not {*probes.traits} <= {*self.bins}:
             return 0.0
         scores = self.sums.scores
-        coefficients = self.function.cautious.mean
+        coefficients = self.function.smooth.cautious.mean + self.function.of_steps
         last = slice(-probes.count, None)
         left = scores.pull[last] - linalg.matvec(scores.gram[last][:, self.places], coefficients)
         by_chance = float(total(linalg.diagonal(scores.pull_covariance(coefficients))[last]))

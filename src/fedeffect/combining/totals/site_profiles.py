@@ -54,15 +54,16 @@ def _moved(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site, shape: Pr
     own_shape, own_doubt = _by_own_shape(profiles, site.site, fit.places, gaps)
     scale = fit.sums.headline.scaling.scale
     squares = np.square(Z_95 * scale) * (fit.variance(gaps) + doubt + own_doubt)
-    further = scale * np.maximum(fit.beyond_usual_allowance(), 0.0)
+    below, above = scale * np.maximum(fit.beyond_usual_allowance(), 0.0)
 
     effect = site.effect or site.borrowed
     assert effect is not None
-    likely = effect.estimate + scale * (fit.function.likely.at(gaps) + own_shape + shift)
+    likely, cautious = fit.effects(gaps)
+    likely = effect.estimate + scale * (likely + own_shape + shift)
     readings = [own_shape + moved for moved in (shift, untied)]
-    cautious = effect.estimate + scale * (fit.function.cautious.at(gaps) + floats(readings))
-    low = cautious.min(axis=0) - np.sqrt(squares + np.square(effect.estimate - effect.low)) - further
-    high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + further
+    cautious = effect.estimate + scale * (cautious + floats(readings))
+    low = cautious.min(axis=0) - np.sqrt(squares + np.square(effect.estimate - effect.low)) - below
+    high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + above
     ends = np.stack([likely, np.minimum(low, likely), np.maximum(high, likely)])
     return list(map(network.possible, map(Interval, *ends.tolist())))
 

@@ -6,9 +6,10 @@ chance would. So each third of the sites, by size, borrows less once it does, as
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.combining.transfer.evidence import Evidence
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, ramp, total
 
 MOST_MOVE = 2.4
 """The furthest that borrowing may move a site, in its own standard errors. This is Efron and Morris's limited
@@ -35,10 +36,20 @@ def _most_lean(evidence: Evidence, z: Floats) -> Floats:
     It is (bound / sum of z^2)^2 over the site's third, with noisier sites counting for more. A site 4 to 6
     standard errors out fades from both sums, since it hardly borrows, and should not stop the rest.
     """
-    weight, near = np.sqrt(evidence.variance) * np.clip((6 - z) / 2, 0.0, 1.0), np.minimum(z, 4.0)
-    rank = np.argsort(np.argsort(evidence.rows, kind="stable"), kind="stable")
-    third = np.minimum(rank // max(evidence.sites // 3, 1), 2)
+    weight, near = np.sqrt(evidence.variance) * ordinariness(z), np.minimum(z, 4.0)
+    third = thirds(evidence)
     members = weight * (third == np.arange(3)[:, None])
     bound = CHANCE_MISS * total(members) - LESS_NOISIEST * np.max(members, 1)
     ratio = np.clip(bound / (total(members * near * near) + 1e-100), 0.0, 1.0)
     return (ratio * ratio)[third]
+
+
+def ordinariness(z: Floats) -> Floats:
+    """From 1 to 0, as a site goes from 4 to 6 standard errors out."""
+    return 1 - ramp(z, 4.0, 6.0)
+
+
+def thirds(evidence: Evidence) -> NDArray[np.intp]:
+    """Each site's third by size, from the smallest."""
+    rank = np.argsort(np.argsort(evidence.rows, kind="stable"), kind="stable")
+    return np.minimum(rank // max(evidence.sites // 3, 1), 2)

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fedeffect.combining.transfer.borrowing_limits import allowed_share
 from fedeffect.combining.transfer.evidence import LEVEL, Evidence, EvidenceSums, Flags, weigh_evidence
+from fedeffect.combining.transfer.local_spread import squared_errors
 from fedeffect.combining.transfer.logspace import log_add, log_total, shares
 from fedeffect.combining.transfer.model import (
     HierarchicalModel,
@@ -141,6 +142,10 @@ def borrow(sums: EvidenceSums, off_support: Flags | None = None) -> Borrowing:
     best, unit = shrinkages[0], evidence.scaling.unit
     labels = np.argsort(-total(best.in_core, 0), kind="stable")
     family, main, predicted = np.argmax(best.in_family[:, labels], 1), labels[0], best.model.forecast
+    own_family = np.arange(evidence.sites), labels[family]
+    gap = predicted.level[own_family] - evidence.own
+    local = squared_errors(evidence, family, gap, predicted.doubt[LEVEL][own_family], allowed * move)
+    variance = np.maximum(variance, MARGIN * local)
     return Borrowing(
         evidence=evidence,
         shrinkages=shrinkages,
@@ -149,7 +154,7 @@ def borrow(sums: EvidenceSums, off_support: Flags | None = None) -> Borrowing:
         family=family,
         effect=unit * effect,
         variance=unit * unit * variance,
-        expected=unit * predicted.level[np.arange(evidence.sites), labels[family]],
+        expected=unit * predicted.level[own_family],
         implied=unit * predicted.level[:, main],
         implied_variance=unit * unit * predicted.doubt[LEVEL, :, main],
         spread=unit * float(np.sqrt(best.model.guess.spread[LEVEL])),
