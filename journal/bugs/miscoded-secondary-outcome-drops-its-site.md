@@ -6,8 +6,12 @@
 
 **Cause.** Any outcome's column that was unlike the other sites' ended the site's vetting with a refusal.
 
-**Fix.** If only secondary events read that column, the site treats it as absent, as it already could, and vets the rest. Its summary says why, so a warning names it and gives the dictionary's line. The blanks are cached under a name of their own, so no other study reads them.
+**Fix.** If only secondary outcomes or negative controls read that column, the site treats it as absent, as it already could, and vets the rest. Its summary says why, so a warning names it and gives the dictionary's line. The blanks are cached under a name of their own, so no other study reads them.
 
-**What is left.** A secondary amount in other units still refuses its site. Profile describes amounts, and its kept answers may not depend on what the other sites' tables look like. A miscoded negative control does too.
+Amounts were left out at first, since Profile describes them, and its kept answers could not depend on the other sites' tables. The conventions of secondary amounts are now a part of Profile's core, so a kept answer is reused only while they stand. The blanked amount has no say in the outcome's bounds, and the result is that of a site which lacks the column.
+
+A test required that other units in a negative control refuse the site, which was this very fault. It now requires that the site be left out of that control, and named with its column, late or not.
+
+**What is left.** If the sites split evenly on such a column, the study still fails, and names it.
 
 **Tests.** `tests/pooled/test_miscoded_outcomes.py`.

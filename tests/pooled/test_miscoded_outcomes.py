@@ -4,8 +4,9 @@ import pytest
 
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
+from fedeffect.messages.request import Header, essence, header_of
 from tests.estimation.pipeline.declaring import declaring, lines_in
-from tests.estimation.pipeline.wards import BINARY, entry, known, run, study, tables, wards
+from tests.estimation.pipeline.wards import BINARY, EXACT, entry, run, study, tables, wards
 from tests.pooled import hospitals
 
 FAULTS = {"reversed": lambda values: 1 - values, "filled with 0": lambda values: 0 * values}
@@ -70,9 +71,41 @@ def test_a_miscoded_secondary_outcome_leaves_its_site_in_the_main_outcome():
     assert site.status == "included", site.reason
 
 
-@known("R15: Profile describes a secondary amount, so its site is set aside for all outcomes")
-def test_a_secondary_amount_in_other_units_leaves_its_site_in_the_main_outcome():
-    sites = wards(*[3000] * 4)
-    for at, own in enumerate(sites.values()):
-        own["cost"] = (20 + own["risk"] + own["sprain"]) * (1 if at else 1000)
-    assert entry(run(sites, secondary_outcomes=["cost"]).estimate, "site_0").status == "included"
+def with_costs(factor, odd):
+    sites = wards(6000, 3000, 3000, 3000)
+    for name, own in sites.items():
+        own["cost"] = (20 + own["risk"] + own["sprain"] + own["treated"]) * (factor if name == odd else 1)
+    return sites
+
+
+@pytest.mark.parametrize("factor", [1000, 0.001])
+@pytest.mark.parametrize(("odd", "late"), [("site_0", []), ("site_1", []), ("site_0", ["site_0"])])
+@pytest.mark.parametrize("outcome", ["cost", "taxed"])
+def test_a_secondary_amount_in_other_units_leaves_its_site_in_the_main_outcome(factor, odd, late, outcome):
+    sites = with_costs(factor, odd)
+    asked = {"secondary_outcomes": [outcome]} | (
+        {"derived": {"taxed": "cost + 1"}} if outcome == "taxed" else {}
+    )
+    found = run(sites, EXACT | {"late": late}, **asked).estimate
+    assert entry(found, odd).status == "included"
+    assert [(each.part, each.sites) for each in found.omissions] == [
+        (f"secondary_outcomes.{outcome}", (odd,))
+    ]
+    assert any("coded unlike" in each and odd in each for each in found.warnings)
+    del sites[odd]["cost"]
+    cost, without = (
+        each.secondary_outcomes[outcome].effect
+        for each in (found, run(sites, EXACT | {"late": late}, **asked).estimate)
+    )
+    assert cost.estimate == pytest.approx(1, abs=0.04)
+    assert (cost.low, cost.high) == pytest.approx((without.low, without.high), abs=0.002)
+
+
+def test_a_kept_profile_is_not_reused_once_the_others_units_would_blank_an_amount():
+    def key(*conventions):
+        return essence(
+            Header("profile", study(secondary_outcomes=["cost"]).question(), conventions).request()
+        )
+
+    usual = header_of(run(with_costs(1, None), secondary_outcomes=["cost"]).request).conventions
+    assert key(*usual) != key() == key(*(each for each in usual if each.column != "cost"))

@@ -14,7 +14,7 @@ from fedeffect.messages.cohort.provenance import UsualOutcome
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import Domain
-from fedeffect.study.other_outcomes import modelled
+from fedeffect.study.other_outcomes import modelled, only_for_other_outcomes
 from fedeffect.study.roles import subgroup_families, without_unused
 from fedeffect.support.caching import once_for_each
 
@@ -102,6 +102,7 @@ def core_of(request: Message) -> Message:
     Studies that differ only in subgroups, modifiers or choice of sites have one core, and so share work,
     except for the models that read the subgroups.
     Conventions can turn an answer into a refusal, so a site vets the whole request before it uses the core.
+    It keeps only those that can blank a further outcome which the round describes or fits.
     """
     header = header_of(request)
     subgroups = header.question.subgroups if header.indicators else {}
@@ -110,6 +111,8 @@ def core_of(request: Message) -> Message:
         question = replace(question, noise=msgspec.UNSET)
     has_others = header.step == "profile" or header.fits_others
     question = without_unused(question) if has_others else modelled(question)
+    is_described = header.fits_others or question.outcome_type == "continuous"
+    optional = only_for_other_outcomes(question) if is_described else ()
     return with_header(
         request,
         replace(
@@ -117,7 +120,7 @@ def core_of(request: Message) -> Message:
             question=question,
             groups=(),
             totals=None,
-            conventions=(),
+            conventions=tuple(each for each in header.conventions if each.column in optional),
             usual_outcomes=header.usual_outcomes if header.fits_others else {},
             homes=header.homes if header.fits_others else {},
             dictionary=entries_for(question, header.dictionary),

@@ -21,7 +21,7 @@ from fedeffect.messages.request import SHARED_STEPS, Header, core_of, header_of,
 from fedeffect.site import pooled_answers
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
-from fedeffect.study.other_outcomes import as_recorded, for_every_outcome, only_for_secondary_events
+from fedeffect.study.other_outcomes import as_recorded, for_every_outcome, only_for_other_outcomes
 from fedeffect.study.table import Table
 
 
@@ -37,14 +37,14 @@ def vetted(request: Message, site: str, table: Table, limits: Limits, workspace:
 def _vetted_flat(
     header: Header, site: str, stored: Table, limits: Limits, workspace: Workspace, miscoded: frozenset[str]
 ) -> StudyTable:
-    """A miscoded column that only secondary events read costs the site its place in those alone."""
+    """A miscoded column that only the other outcomes read costs the site its place in those alone."""
     table = StudyTable(stored, header, site, workspace, miscoded)
     try:
         vet(
             replace(header, question=as_recorded(header.question, table.kinds)), table, limits, workspace.memo
         )
     except UnlikeOthers as unlike:
-        if unlike.column not in only_for_secondary_events(header.question) - miscoded:
+        if unlike.column not in only_for_other_outcomes(header.question) - miscoded:
             raise
         return _vetted_flat(header, site, stored, limits, workspace, miscoded | {unlike.column})
     except ColumnMismatch as error:

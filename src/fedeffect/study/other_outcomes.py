@@ -68,12 +68,9 @@ def as_recorded(question: Question, kinds: Mapping[str, Kind]) -> Question:
     return without_unused(recorded)
 
 
-def only_for_secondary_events(question: Question) -> set[str]:
-    """The table's columns that nothing else reads. Amounts are left out, since Profile describes them."""
-    if question.outcome_type == "continuous":
-        return set()
-    rest = without_unused(replace(question, secondary_outcomes=UNSET))
-    return {column for _, column in uses(question)} - {column for _, column in uses(rest)}
+def only_for_other_outcomes(question: Question) -> set[str]:
+    """The table's columns that nothing else reads."""
+    return {column for _, column in uses(question)} - {column for _, column in uses(modelled(question))}
 
 
 def for_every_outcome(question: Question) -> Question:

@@ -62,7 +62,6 @@ MISCODED = {
     "other units in a treatment": ("urea", lambda x: x * 6, {"treatment": "urea > 5"}),
     "other units in an outcome": ("urea", lambda x: x / 1000, BINARY | {"outcome": "urea > 5"}),
     "other units in a subgroup": ("weight", lambda x: x * 1000, {"subgroups": {"heavy": "weight > 90"}}),
-    "other units in a control": ("urea", lambda x: x * 88.4, {"negative_controls": ["urea > 6"]}),
     "an outcome in hours": ("days", lambda x: x * 24, {}),
     "an outcome with its sign reversed": ("days", lambda x: 20 - x, {}),
     "follow-up in hours": ("time", lambda x: x * 24, SURVIVAL),
@@ -108,6 +107,18 @@ def test_a_miscoded_site_is_refused_by_name_even_if_it_is_late(fault, count):
     reasons = refused(run(sites, {"late": ["site_1"] * (count == 4)}, **study).estimate)
     assert list(reasons) == ["site_1"]
     assert repr(column) in reasons["site_1"]
+
+
+@pytest.mark.parametrize("count", [3, 4])
+def test_other_units_in_a_control_leave_a_site_out_of_it_by_name_even_if_it_is_late(count):
+    sites = network(count)
+    sites["site_1"]["urea"] *= 88.4
+    found = run(sites, {"late": ["site_1"] * (count == 4)}, negative_controls=["urea > 6"]).estimate
+    assert not refused(found)
+    assert ("negative_controls.urea > 6", ("site_1",)) in [
+        (each.part, each.sites) for each in found.omissions
+    ]
+    assert any("'site_1'" in each and "columns.urea.at" in each for each in found.warnings)
 
 
 @pytest.mark.parametrize("fault", ["an outcome in hours", "arms coded 1 and 2", "a rare event reversed"])

@@ -8,7 +8,7 @@ from fedeffect.combining.totals.network import Network
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.messages.pooled import MISCODED
 from fedeffect.study.derived import sources
-from fedeffect.study.other_outcomes import columns_of, only_for_secondary_events, other_outcomes
+from fedeffect.study.other_outcomes import columns_of, only_for_other_outcomes, other_outcomes
 from fedeffect.study.roles import formulas
 from fedeffect.study.spelling import some_of
 
@@ -41,7 +41,7 @@ def miscoded_outcomes(network: Network) -> Iterator[str]:
     question = network.request.question
     for place, other in enumerate(other_outcomes(question), len(question.subgroups)):
         if sites := [*compress(network.sites, network.lacks[:, place] == MISCODED)]:
-            columns = sources(columns_of(other), formulas(question)) & only_for_secondary_events(question)
+            columns = sources(columns_of(other), formulas(question)) & only_for_other_outcomes(question)
             lines = [site_line(column, site) for site in sites for column in sorted(columns)]
             yield (
                 f"The outcome {other.text!r} leaves out {some_of(map(repr, sites), _MOST_NAMED)}, where it "
