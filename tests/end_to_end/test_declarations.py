@@ -46,6 +46,11 @@ def test_run_lists_each_guess_until_the_hospital_declares_it(long_stays):
     )
 
 
+def test_a_series_lists_the_guesses_of_all_its_studies(long_stays, tmp_path):
+    series = write_study(tmp_path / "series.toml", outcomes={"long": {"outcome": "stay > 20"}})
+    assert "declared.stay.blank" in fedeffect("run", series, "--sites", long_stays[0]).stdout
+
+
 def test_a_running_site_takes_up_the_draft_once_it_is_renamed(long_stays):
     sites, study = long_stays
     with Network(sites, sites.parent / "home") as network:

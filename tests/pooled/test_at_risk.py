@@ -154,3 +154,23 @@ def test_a_site_that_follows_its_patients_for_longer_is_not_taken_for_other_unit
         "follow_up": {"time": "to_stroke", "horizon": 90},
     }
     assert (not Hospitals(sites).run(asked).non_contributors) == is_in
+
+
+@pytest.mark.parametrize("of_controls", ["own", "blank", "zero", "end"])
+def test_late_starters_do_not_join_an_active_comparator_unasked(of_controls):
+    """As in `screen_landmark_swaps_arms`, but in a study that is written out."""
+    rng = np.random.default_rng(0)
+    treated, start = rng.random(6000) < 0.5, rng.integers(0, 60, 6000)
+    stroke = rng.random(6000) < 0.4 - 0.2 * treated
+    site = {"age": rng.normal(size=6000), "treated": treated, "stroke": stroke}
+    site["to_stroke"] = np.where(stroke, rng.integers(61, 366, 6000), 400)
+    theirs = {"own": start, "blank": np.nan, "zero": 0, "end": site["to_stroke"]}[of_controls]
+    sites = Hospitals({"only": site | {"start": np.where(treated, start, theirs)}})
+    follow_up = {"time": "to_stroke", "horizon": 365, "landmark": 30, "treatment_time": "start"}
+    asked = study("stroke", "bleed") | {"secondary_outcomes": [], "follow_up": follow_up}
+    if of_controls != "own":
+        assert not sites.run(asked).non_contributors
+        return
+    with pytest.raises(StudyError, match="add start <= 30 to the cohort"):
+        _ = sites.run(asked).estimate
+    assert errors(sites.run(asked | {"cohort": "start <= 30"}).estimate.effect, -0.2) < 3

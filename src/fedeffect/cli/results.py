@@ -16,6 +16,7 @@ from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, laid_out, note, show, table, text
 from fedeffect.console import power, wording
 from fedeffect.console.exhibits import TextTable, table_of
+from fedeffect.console.guesses import guesses_table
 from fedeffect.console.wording import count, plural
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.shown import Shown
@@ -113,7 +114,7 @@ def _counts(counts: Sequence[SiteCount]) -> Table:
 
 def _published(result: Shown, truths: Truths | None, full: bool) -> Iterator[RenderableType]:
     # Here, since they load NumPy, which `--json` can do without.
-    from fedeffect.console.paper import checks, contents, effects, methods, sites
+    from fedeffect.console.paper import contents, effects, methods, sites
     from fedeffect.console.paper.answer import Paper
 
     paper = Paper.of(result)
@@ -134,7 +135,7 @@ def _published(result: Shown, truths: Truths | None, full: bool) -> Iterator[Ren
     elif paper.estimate.secondary_outcomes and len(paper.estimate.secondary_outcomes) < _FEW:
         yield laid_out(_effects_alone(effects.outcomes(paper)))
     if paper.publication.guesses and not full:
-        yield laid_out(checks.guesses(paper))
+        yield laid_out(guesses_table(paper.publication.guesses, len(paper.estimate.sites)))
     if paper.estimate.subgroups and (truths or (not full and len(paper.estimate.subgroups) < _FEW)):
         made = _effects_alone(effects.subgroups(paper))
         if truths:

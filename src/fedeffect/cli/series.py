@@ -53,6 +53,7 @@ def _parts(series: Series) -> Iterator[RenderableType]:
         yield laid_out(comparison, annotated=False)
     if heat := screens.heat_map(series):
         yield from _heat_map(heat)
+    yield from map(laid_out, compare.guesses(series))
     for sentence, names in compare.alerts(series):
         whose = "Every study" if len(names) == len(series.members) else some_of(names, 6, "; ")
         yield text("! ", "bold red") + text(f"{whose}: {sentence}", "not bold default")

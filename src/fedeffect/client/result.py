@@ -39,8 +39,9 @@ class Result(Shown):
         if not self.has_estimate:
             return f"<Study {self.id}: {self.state}{f'. {self.status.reason}' if self.status.reason else ''}>"
         head = f"<Study {self.id}, version {self.publication.version}: {interval(self.estimate.effect)}>"
+        guesses = (f"Guess: {each.sentence}" for each in self.publication.guesses)
         warnings = (f"Warning: {warning}" for warning in self.estimate.warnings)
-        return "\n".join([head, *limits.notes(self.estimate), *warnings])
+        return "\n".join([head, *limits.notes(self.estimate), *warnings, *guesses])
 
     def _repr_html_(self) -> str:
         from fedeffect.console.pages import notebook_page

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from fedeffect.console import wording
 from fedeffect.console.exhibits import Forest, Line, TextTable, marks, with_columns
+from fedeffect.console.guesses import guesses_table
 from fedeffect.console.wording import Scale, figure
 from fedeffect.wire.study_api import Figures, Member, OutcomeFigures, Series
 
@@ -31,6 +32,10 @@ def comparisons(series: Series, *, linked: bool = False) -> list[TextTable]:
     for member in series.members:
         groups.setdefault(member.measure, []).append(member)
     return [_comparison(members, series.dry_run, linked) for members in groups.values()]
+
+
+def guesses(series: Series) -> list[TextTable]:
+    return [guesses_table(series.guesses)] * bool(series.guesses)
 
 
 def _comparison(members: Sequence[Member], dry_run: bool, linked: bool) -> TextTable:

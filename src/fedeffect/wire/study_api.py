@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.study.pair import Pair
 from fedeffect.wire.api import Delay, MemberState, Name, State, Wire
 
@@ -159,6 +160,8 @@ class Series(Wire, frozen=True):
     members: tuple[Member, ...]
     waiting_for: tuple[str, ...] = ()
     """The sites that its pending studies have asked, and that have yet to answer."""
+    guesses: tuple[ListedGuess, ...] = ()
+    """Those on which any of its studies rests."""
 
 
 class Listing(Wire, frozen=True):

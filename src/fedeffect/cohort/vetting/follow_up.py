@@ -25,6 +25,7 @@ from fedeffect.study.table import is_blank
 _SOME_WOULD_STOP = 100  # patients
 _FAR_FEWER = 10  # times as few competing events after the main outcome as its other patients imply
 _UNTIMED_GAP, _INSTANT_GAP = 0.1, 0.5  # between two endings' shares of patients with no time, and with 0
+_OWN_STARTS = 0.1  # of the controls, who must start before the landmark to seem an active comparator
 _MISDATED = 0.02  # of the patients. So many losses that pass for deaths lower a risk by about 1% of itself
 
 
@@ -54,6 +55,31 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
                 _check_undated_deaths(inquiry, plan, other)
     if plan.competing_time:
         _check_dated_deaths(inquiry, plan, plan.competing_time)
+    if plan.treatment_time and plan.landmark:
+        _check_late_starters(inquiry, plan, plan.treatment_time, plan.landmark)
+
+
+def _check_late_starters(inquiry: Inquiry, plan: FollowUp, column: str, landmark: float) -> None:
+    """A landmark makes controls of late starters, which is wrong if the controls had a drug of their own."""
+    numbers(inquiry.table, column, 0, 0)  # refuses text
+    treatment = condition_of(inquiry.question, inquiry.question.treatment)
+    counts = np.zeros(3, int)
+    for batch in inquiry.batches({column, plan.time, *treatment.columns()}):
+        treated, started = treatment.evaluate(batch.columns), np.asarray(batch.columns[column])
+        stays = np.asarray(batch.columns[plan.time]) > landmark
+        controls = (~treated).holds & stays
+        late = treated.holds & stays & (started > landmark)
+        counts += [*map(batch.patients, (controls, controls & (started > 0) & (started <= landmark), late))]
+    untreated, with_a_start, late_starters = counts.tolist()
+    about = "late starters", inquiry.question.treatment, column, plan.time, landmark
+    if (
+        not _is_checked(inquiry, column)
+        and inquiry.is_enough(with_a_start, "controls", about, least=_OWN_STARTS * untreated)
+        and inquiry.is_enough(late_starters, "late", about, least=_MISDATED * untreated)
+    ):
+        finding = "gives the control arm times of starting too, but the treated who start late would join it"
+        remedy = f"To compare two treatments, add {column} <= {landmark:.15g} to the cohort."
+        raise asking(_stored(inquiry, column), finding, remedy, "checked", True)
 
 
 def _check_undated_deaths(inquiry: Inquiry, plan: FollowUp, other: Other) -> None:

@@ -113,15 +113,3 @@ def diagnostics(paper: Paper) -> TextTable:
 def omissions(paper: Paper) -> TextTable:
     lines = [Line(part(each.part), [", ".join(each.sites)]) for each in paper.estimate.omissions or ()]
     return TextTable("Parts that leave out some sites", ["Part", "Left out"], lines)
-
-
-def guesses(paper: Paper) -> TextTable:
-    lines = []
-    for each in paper.publication.guesses:
-        others = each.site_count - len(each.sites)
-        where = ", ".join(each.sites) + f" and {others:,} more" * bool(others)
-        if each.site_count == len(paper.estimate.sites) > 1:
-            where = "Every hospital"
-        lines.append(Line(each.sentence, [where or "The dictionary", each.setting]))
-    note = "Two readings fit the data here, and nobody has declared which is right."
-    return TextTable("Guesses about the data", ["Guess", "Where", "Setting that settles it"], lines, [note])

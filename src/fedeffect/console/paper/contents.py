@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import replace
 
 from fedeffect.console.exhibits import Exhibit, TextTable, is_figure
+from fedeffect.console.guesses import guesses_table
 from fedeffect.console.paper import checks, effects, limits, patients, sites
 from fedeffect.console.paper.answer import Paper
 
@@ -64,7 +65,7 @@ def _drafts(paper: Paper) -> dict[str, dict[str, Exhibit | None]]:
             "negative-controls": checks.negative_controls(paper),
             "diagnostics": checks.diagnostics(paper),
             "omissions": checks.omissions(paper),
-            "guesses": checks.guesses(paper),
+            "guesses": guesses_table(paper.publication.guesses, len(paper.estimate.sites)),
             "concept-sets": patients.concept_sets(paper.estimate),
         },
         "Hospitals": {

@@ -17,6 +17,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.figures import of_counts, of_estimate
 from fedeffect.coordinator.services.studies import StudyService
 from fedeffect.coordinator.state import records
+from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.ledger.tasks import pages
@@ -107,6 +108,7 @@ class SeriesService:
         listed, members = msgspec.json.decode(value, type=_Listed), []
         definitions = []
         awaited: set[str] = set()
+        guesses: dict[ListedGuess, None] = {}
         for entry in listed.members:
             definitions.append("")
             study = records.study_id(listed.owner, _key(id, entry.name))
@@ -123,6 +125,7 @@ class SeriesService:
                 asked = msgspec.json.decode(found.submitted.study, type=Study)
                 member = msgspec.structs.replace(member, measure=measure_of(asked))
                 definitions[-1] = outcome_definition(asked)
+                guesses |= dict.fromkeys(found.submitted.guesses)
                 stage = found.latest
                 if stage.state == "pending" and stage.round:
                     awaited.update(self._studies.status(found).waiting_for)
@@ -148,6 +151,7 @@ class SeriesService:
             dry_run=listed.dry_run,
             members=tuple(_told_apart(members, definitions)),
             waiting_for=tuple(sorted(awaited)),
+            guesses=tuple(guesses),
         )
 
     async def _queued_digest(self, id: str, listed: _Listed) -> str | None:
