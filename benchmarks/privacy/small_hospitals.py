@@ -69,7 +69,7 @@ class Arrival(NamedTuple):
 
 def replayed(arrivals: Iterable[Arrival]) -> str:
     """A study that is held or sat out is not charged. The last check is repeated after a restart."""
-    found, seconds = Counter[str](), []
+    found, seconds, noises = Counter[str](), [], []
     with tempfile.TemporaryDirectory() as folder:
         ledger = Budget(database := Database(Path(":memory:")), Path(folder))
         for key, (analyst, question, table, cost) in enumerate(arrivals):
@@ -81,13 +81,14 @@ def replayed(arrivals: Iterable[Arrival]) -> str:
             seconds.append(time.process_time() - began)
             found[verdict.action] += 1
             if verdict.action == "answer":
-                found[f"noise {verdict.noise}"] += 1
+                noises.append(verdict.noise)
                 ledger.charge(str(key), str(analyst), question, cost, Policy(), verdict.noise)
         began = time.process_time()
         Budget(database, Path(folder)).admission(str(analyst), question, check)
-    noises = ", ".join(f"{name}: {count}" for name, count in sorted(found.items()) if "noise" in name)
+    on_outcomes, on_the_rest = (dict(sorted(Counter(each).items())) for each in zip(*noises, strict=True))
     return (
-        f"of {len(seconds)}, {found['ask']} held and {found['sit out']} sat out; {noises}. "
+        f"of {len(seconds)}, {found['ask']} held and {found['sit out']} sat out. "
+        f"Multiples of the noise on outcomes: {on_outcomes}, and on the rest: {on_the_rest}. "
         f"A check of the last quarter takes {np.mean(seconds[-len(seconds) // 4 :]):.2f} core-s, and "
         f"{time.process_time() - began:.2f} after a restart"
     )

@@ -31,7 +31,8 @@ from fedeffect.wire import routes
 FOREVER_S = 1e9
 GUESTS = 2
 TIGHT_BUDGET = 0.05
-"""Under the cost of one study at a small site, so that the last analyst's studies are held there."""
+"""Under the cost of one study at a small site, so that the last analyst's studies pass it there. The site
+reviews them, or it would sit out."""
 
 
 @dataclass(frozen=True)
@@ -119,7 +120,8 @@ def _prepare(fleet: Fleet, trial: Trial) -> list[Node]:
 
 def tighten_budget(fleet: Fleet, home: Path) -> None:
     """For the last analyst alone, or no study would have every site until the faults are over."""
-    approval = Approval(budget=TIGHT_BUDGET, trusted=tuple(each.path.name for each in fleet.analysts()[:-1]))
+    trusted = tuple(each.path.name for each in fleet.analysts()[:-1])
+    approval = Approval(hold=True, budget=TIGHT_BUDGET, trusted=trusted)
     write_policy(SiteHome(home).policy_file, replace(open_policy(), approval=approval))
 
 

@@ -105,7 +105,7 @@ def test_any_majority_of_any_network_opens_the_same_bytes(seats):
 
 
 def test_the_bytes_are_pinned():
-    assert sha256(Network(3).open().encode())[:16] == "51c6a1d8a8c37eed"
+    assert sha256(Network(3).open().encode())[:16] == "abd187f324195515"
 
 
 @pytest.mark.parametrize("seats", [3, 5])

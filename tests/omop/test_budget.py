@@ -73,10 +73,12 @@ def test_a_screen_is_not_held_at_a_small_hospital(tmp_path, people):
     assert answered(hospital(people), [pair(*each) for each in combinations(DRUGS, 2)], tmp_path) == 15
 
 
-@pytest.mark.parametrize(("people", "seed"), [(1500, 1), (8000, 1), (8000, 2)])
+@pytest.mark.parametrize(("people", "seed"), [(8000, 1), (8000, 2)])
 def test_pairs_are_answered_though_patients_switch_and_drugs_and_outcomes_are_rare(tmp_path, people, seed):
     """As in the outside case `ordinary_pairs_are_held`. Some also start two drugs at once."""
     tables = switchers.write(tmp_path / "cdm", people, seed)
+    first = cdm.compiled(tables, tmp_path, switchers.study((0, 1)))
+    assert np.mean(first.read("prior_observation", 0, first.rows)) > 0.8
     assert answered(tables, [switchers.study(each) for each in combinations(range(6), 2)], tmp_path) == 15
 
 

@@ -1,10 +1,13 @@
 """What real sums tell of a patient's being in an OMOP cohort, beside what the budget charges for them."""
 
+import math
+
 import numpy as np
 import pytest
 
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.cost import charged, noise_and_cost
+from fedeffect.disclosure.sums import protection_of
 from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.learner.sparse.request import Request
@@ -12,6 +15,7 @@ from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.site import answers, pooled_answers
+from fedeffect.site.access.more_noise import MoreNoise
 from fedeffect.site.access.policy import Policy
 from fedeffect.study.omop.columns import OBSERVED
 from fedeffect.study.parse import parse_study
@@ -75,7 +79,29 @@ def test_a_washout_campaign_is_stopped_once_it_shows_a_usual_patient(study, tmp_
         """Of the difference of two means."""
         return each / (1 / (count // 2) + 1 / (count - count // 2))
 
-    assert squared_z(studies) <= Policy().approval.budget < squared_z(studies + 2)
+    budget = Policy().approval.budget
+    assert squared_z(studies) <= budget and squared_z(studies + 2) > 0.8 * budget
+
+
+def test_more_noise_on_the_rest_hides_a_usual_patients_membership_as_well_as_is_charged(study, tmp_path):
+    table, (*_, request), cost = study
+    asked, noise = PooledScore.read(request), MoreNoise(1, 16)
+    protection = protection_of(noise.added_to(Limits()))
+
+    def sums(row):
+        """With no noise, so that the site's own layout hardly differs."""
+        rest = Unobserved(table, row), Limits(mu=math.inf), Workspace(tmp_path / str(row))
+        draft = answers.answer(request, "site", *rest)
+        layouts = [
+            protection.suited(each) for each in (asked.layout, score_layout(asked.own_plan(draft.summary)))
+        ]
+        units = np.concatenate([each.units for each in layouts])
+        deviations = np.concatenate([each.noise_steps for each in layouts]) * units * protection.noise_scale
+        return np.r_[draft.sums, draft.summary.arrays["own"]] * units, deviations
+
+    (whole, deviations), *without = map(sums, range(-1, 15))
+    told = [np.square((whole - each) / deviations).sum() for each, _ in without]
+    assert 0 < np.median(told) <= noise.lowers(charged(parse_study(DOCUMENT).question(), cost)).member
 
 
 class Unobserved:

@@ -138,7 +138,7 @@ class Script:
         self.post(study, step, round, **parts)
         return await self.answer(study, round)
 
-    async def run(self, study, asked):
+    async def run(self, study, asked, **parts):
         """A whole study, with a twin that answers alike so that there is something to pool.
 
         Gives each step with the site's answer, which is None if it was not asked.
@@ -147,7 +147,7 @@ class Script:
         while True:
             call = None
             if step.asked is None or SITE in step.asked:
-                call = await self.ask(study, step, len(rounds), pin=pin)
+                call = await self.ask(study, step, len(rounds), pin=pin, **parts)
                 pin = call.parts.get("pin")
             rounds.append((step, call))
             if step.final or (call and call.refusal):

@@ -24,6 +24,10 @@ def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Prote
     if layout is None:
         return protect(request, site, draft.summary, limits)
     cost = DRY_RUN if header.dry_run else None
+    if header.step != "score":  # only Score tells its sums of outcomes apart
+        limits = structs.replace(
+            limits, further_noise=limits.further_noise * limits.member_noise, member_noise=1.0
+        )
     if header.step == "score":
         further, cost = noise_and_cost(request, draft.summary, seals=limits.seals)
         if not limits.seals:

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import astuple
 
 from fedeffect.disclosure.decisions import are_enough
 from fedeffect.disclosure.noise import Noise
@@ -35,7 +36,7 @@ def stated_rows(
 
 def with_noise(request: PooledScore, site: str, exact: Message, limits: Limits) -> Message:
     protection = protection_of(limits)
-    arrays = {**exact.arrays, "own_protection": floats([protection.min_cell, protection.noise_scale])}
+    arrays = {**exact.arrays, "own_protection": floats(astuple(protection))}
     context = site.encode() + encoded(request.message)
     traits = traits_layout(int(exact.arrays["rows"][0]))
     arrays["traits"] = protected(traits, exact.arrays["traits"], limits, context)

@@ -16,7 +16,8 @@ def roundable(deviations: Floats) -> Floats:
 
 
 def protection_of(limits: Limits) -> Protection:
-    return Protection(limits.min_cell, 0.0 if limits.min_cell == 1 else limits.further_noise / limits.mu)
+    scale = 0.0 if limits.min_cell == 1 else limits.further_noise / limits.mu
+    return Protection(limits.min_cell, scale * limits.member_noise, 1 / limits.member_noise)
 
 
 def protected(
@@ -29,7 +30,7 @@ def protected(
     `context` names the request and the site. The same arguments give the same bytes.
     """
     protection = protection_of(limits)
-    deviations = roundable(layout.noise_steps * protection.noise_scale)
+    deviations = roundable(protection.suited(layout).noise_steps * protection.noise_scale)
     noise = Noise(limits, context, deviations.tobytes(), exact.tobytes())
     noisy = exact + np.rint(layout.draws(noise.normal, layout.size) * deviations).astype(np.int64)
     margins = drawn_margins(noise, layout.counts, limits)

@@ -30,7 +30,7 @@ from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import narrowed, score_layout
 from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.score.traits import traits_layout
-from fedeffect.messages.sealed import MOST_NOISE
+from fedeffect.messages.sealed import check_protection, protection_in
 from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
@@ -94,8 +94,9 @@ class PooledScore:
         )
 
     def own_total(self, site: str, summary: Message, plan: ScorePlan) -> Total:
-        min_cell, noise_scale = summary.arrays["own_protection"].tolist()
-        return score_layout(plan).read(summary.arrays["own"], (site,), min_cell, noise_scale)
+        protection = protection_in(summary, "own_protection")
+        own = protection.suited(score_layout(plan))
+        return own.read(summary.arrays["own"], (site,), protection.min_cell, protection.noise_scale)
 
 
 def effect_features(header: Header, plan: ScorePlan) -> EffectFeatures | None:
@@ -155,7 +156,7 @@ def score_shapes(request: Message) -> layout.Shapes:
         "arms": ("int64", (2,)),
         "own": ("int64", (score_layout(asked.plan_for_site((1.0, 1.0))).size,)),
         "traits": ("int64", (traits_layout(1).size,)),
-        "own_protection": ("float64", (2,)),
+        "own_protection": ("float64", (3,)),
         "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it
         "odd": ("uint8", (len(question.covariates),)),  # in other units or codes than the network's
         "lacks": ("uint8", (len(question.subgroups) + len(other_outcomes(question)),)),
@@ -167,7 +168,7 @@ def check_open(request: Message, summary: Message) -> None:
         return
     layout.check_range(summary, "rows", 1, layout.MOST_ROWS)
     layout.check_range(summary, "arms", 0, layout.MOST_ROWS)
-    layout.check_range(summary, "own_protection", (1, 0), (layout.MOST_ROWS, MOST_NOISE))
+    check_protection(summary, "own_protection")
     for name in ("own", "traits"):
         layout.require((np.abs(summary.arrays[name] / LARGEST) < 2).all(), "its own sums are out of range")
     layout.check_range(summary, "odd", 0, 1)

@@ -8,11 +8,13 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.messages.layout import MOST_ROWS, Shapes, check_range, require
+from fedeffect.messages.score.outcome_sums import sparing
 from fedeffect.messages.sums import COUNT_NOISE, LARGEST, LARGEST_NARROW, Layout, Vector
 
 SEEDS = 10
@@ -43,6 +45,12 @@ class Protection(Struct, frozen=True, array_like=True):
     min_cell: int
     noise_scale: float
     """A multiple of the layout's noise."""
+    spared: float = 1.0
+    """The share of that which the sums of outcomes have, in Score."""
+
+    def suited(self, layout: Layout) -> Layout:
+        """The layout, all of whose noise is multiplied by `noise_scale`."""
+        return sparing(layout, self.spared) if self.spared != 1 else layout
 
     @property
     def floor(self) -> float:
@@ -76,7 +84,7 @@ def shapes(layout: Layout) -> Shapes:
     return {
         _VECTOR: ("int64", (wide,)),
         _NARROW: ("int32", (narrow,)),
-        _PROTECTION: ("float64", (2,)),
+        _PROTECTION: ("float64", (3,)),
         _NONCE: ("uint8", (SEED_BYTES,)),
         _COMMITMENT: ("uint8", (SEED_BYTES,)),
     }
@@ -94,7 +102,7 @@ def arrays(
     return {
         _VECTOR: wide,
         _NARROW: narrow,
-        _PROTECTION: np.array([protection.min_cell, protection.noise_scale], np.float64),
+        _PROTECTION: floats(astuple(protection)),
         _NONCE: np.frombuffer(nonce, np.uint8),
         _COMMITMENT: np.frombuffer(commitment, np.uint8),
     }
@@ -144,9 +152,13 @@ def vector_of(layout: Layout, summary: Message) -> Vector:
     return joined(layout, words_in(summary))
 
 
-def protection_in(summary: Message) -> Protection:
-    min_cell, noise_scale = summary.arrays[_PROTECTION].tolist()
-    return Protection(int(min_cell), float(noise_scale))
+def check_protection(summary: Message, name: str = _PROTECTION) -> None:
+    check_range(summary, name, (1, 0, 1 / MOST_NOISE), (MOST_ROWS, MOST_NOISE, 1))
+
+
+def protection_in(summary: Message, name: str = _PROTECTION) -> Protection:
+    min_cell, *scales = summary.arrays[name].tolist()
+    return Protection(int(min_cell), *scales)
 
 
 def nonce_of(summary: Message) -> bytes:
@@ -155,7 +167,7 @@ def nonce_of(summary: Message) -> bytes:
 
 def check(layout: Layout, summary: Message) -> None:
     """A masked vector may hold anything. Its range is checked in the total."""
-    check_range(summary, _PROTECTION, (1, 0), (MOST_ROWS, MOST_NOISE))
+    check_protection(summary)
     most = layout.room_for_noise / _ROOM_FOR_REPEATS
     require(protection_in(summary).noise_scale < most, "it asks for more noise than its sums can hold")
     if not is_sealed(summary):

@@ -39,9 +39,10 @@ CREATE TABLE IF NOT EXISTS caught_up (one INTEGER PRIMARY KEY, study TEXT, log_b
 CREATE TABLE IF NOT EXISTS spending (
     key TEXT PRIMARY KEY, analyst TEXT NOT NULL, at REAL NOT NULL, question TEXT NOT NULL,
     spent REAL NOT NULL);
-CREATE TABLE IF NOT EXISTS admitted (
-    fitting TEXT, version TEXT, noise INTEGER NOT NULL, study TEXT NOT NULL, analyst TEXT NOT NULL,
-    at REAL NOT NULL, expected TEXT, PRIMARY KEY (fitting, version));
+CREATE TABLE IF NOT EXISTS admissions (
+    fitting TEXT, version TEXT, on_outcomes INTEGER NOT NULL, on_the_rest INTEGER NOT NULL,
+    study TEXT NOT NULL, analyst TEXT NOT NULL, at REAL NOT NULL, expected TEXT,
+    PRIMARY KEY (fitting, version));
 CREATE TABLE IF NOT EXISTS over_budget (study TEXT, question TEXT, PRIMARY KEY (study, question));
 CREATE TABLE IF NOT EXISTS shown (study TEXT, question TEXT, PRIMARY KEY (study, question));
 CREATE TABLE IF NOT EXISTS pinned_for (

@@ -231,6 +231,8 @@ class AnsweredStudy(Wire, frozen=True):
     submitted: float
     answer: Literal["estimate", "dry_run", "refusal"]
     cost: dict[str, Annotated[float, Meta(ge=0)]] | msgspec.UnsetType = msgspec.UNSET
+    variances: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
+    """Of its noise, on the sums of outcomes and on the rest, as multiples of those behind `cost`."""
 
 
 class Received(Wire, frozen=True):

@@ -81,7 +81,7 @@ def test_a_subgroup_is_no_trait_where_it_leaves_out_fewer_than_min_cell():
     assert "pull" not in totals_of(finished.request, finished.summaries, finished.opening)[0].sums
 
 
-@wards.known("R8: in a small arm of a flat table, ordinary cohorts differ by one patient")
+@wards.known("R8: in a small arm, one analyst's own cohorts differ by one patient, and the site sits out")
 def test_ordinary_studies_are_not_held_where_few_are_treated():
     table = with_columns(
         drug=lambda own: own["n"] < 25, age=lambda own: np.where(own["n"] < 25, 18 + 3 * own["n"], own["age"])

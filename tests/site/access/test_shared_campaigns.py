@@ -59,7 +59,8 @@ def test_analysts_who_share_a_campaign_get_only_twice_as_far_as_one(name):
 def test_a_shared_washout_tells_no_more_than_nine_studies_with_the_usual_noise(tmp_path, analysts):
     database = omop.hospital(150, omop.DRUGS[:2])
     shares = [
-        1 / each for each in omop.noises(database, omop.CAMPAIGNS["a washout"] * 12, tmp_path, analysts)
+        1 / each.on_the_rest
+        for each in omop.noises(database, omop.CAMPAIGNS["a washout"] * 12, tmp_path, analysts)
     ]
     assert len(shares) < 96
     assert 1 / sum(shares[::2]) + 1 / sum(shares[1::2]) >= 1 / 5 + 1 / 4

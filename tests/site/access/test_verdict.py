@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import expected_cost
 from fedeffect.site.access.budget import Budget, Check
+from fedeffect.site.access.more_noise import USUAL, MoreNoise
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from tests.site.access.replay import put
@@ -35,12 +36,12 @@ def verdicts(studies, table, analysts):
 def test_a_week_of_ordinary_cohorts_is_not_held_where_few_are_treated():
     found = verdicts(BY_AGE, few_treated(), 19)
     assert {each.action for each in found} == {"answer"}
-    assert {each.noise for each in found[:8]} == {1} and found[-1].noise > 1
+    assert {each.noise for each in found[:8]} == {USUAL} and found[-1].noise != USUAL
 
 
 def test_one_analyst_is_stopped_with_no_more_noise_and_no_person_is_asked():
     found = verdicts(BY_AGE, few_treated(), 1)
-    assert {*found} == {("answer", 1), ("sit out", 1)}
+    assert {*found} == {("answer", USUAL), ("sit out", USUAL)}
 
 
 def test_whether_a_site_sits_out_does_not_depend_on_its_outcomes():
@@ -72,7 +73,10 @@ def test_more_noise_takes_analysts_who_share_a_campaign_no_further_than_their_li
     """The reader's squared z-score is worked out from the noise that each study had."""
     studies = CAMPAIGNS[name][0]
     found = verdicts(studies, hospital(), 20)
-    told = [expected_cost(question()).outcome / each.noise * (each.action == "answer") for each in found]
+    told = [
+        expected_cost(question()).outcome / each.noise.on_outcomes * (each.action == "answer")
+        for each in found
+    ]
     if "outcome" in name:
         squared_z = sum(told)
     elif "padding" in name:
@@ -88,7 +92,8 @@ def test_studies_that_arrive_together_are_each_judged_with_those_admitted_before
     for count, changes in enumerate(CAMPAIGNS["with and without"][0][:40]):
         asked = replace(question(), **changes)
         if ledger.admission("ann", asked, Check(table, Policy())).action == "answer":
-            admitted += ledger.admit(str(count), "ann", asked, "table", Policy(), 1)
+            ledger.admit(str(count), "ann", asked, "table", Policy(), USUAL)
+            admitted += 1
     assert admitted == answered(CAMPAIGNS["with and without"][0])
     for count in range(40):
         ledger.release(str(count))
@@ -96,9 +101,9 @@ def test_studies_that_arrive_together_are_each_judged_with_those_admitted_before
 
 
 def test_a_question_keeps_its_noise_on_one_version_of_the_table():
-    ledger = Budget(database := Database(":memory:"))
-    assert ledger.admit("first", "ann", question(), "table", Policy(), 4) == 4
-    assert ledger.admit("twin", "bob", question(), "table", Policy(), 1) == 4
+    ledger, more = Budget(database := Database(":memory:")), MoreNoise(1, 4)
+    assert ledger.admit("first", "ann", question(), "table", Policy(), more) == more
+    assert ledger.admit("twin", "bob", question(), "table", Policy(), USUAL) == more
     ledger.release("first")
-    assert Budget(database).noise_of(question(), "table") == 4
+    assert Budget(database).noise_of(question(), "table") == more
     assert ledger.noise_of(question(), "refreshed") is None

@@ -21,7 +21,7 @@ from fedeffect.exact.message import Message
 from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import header_of
-from fedeffect.messages.sealed import is_sealed
+from fedeffect.messages.sealed import is_sealed, protection_in
 from fedeffect.wire import site_api
 
 PAGE = 200  # studies in one reply, by judgement
@@ -68,15 +68,19 @@ async def with_costs(
             packs = {pack for stage in records.stages_of(view, study) for pack in stage.packs}
             with suppress(MissingFile, Unavailable, ValueError, LookupError):  # it is then charged the most
                 files = await ledger.read_file(round.request), await read_packed(ledger, packs, summary)
-                found.append(replace(answered, cost=await asyncio.to_thread(_cost, *files)))
+                found.append(await asyncio.to_thread(_with_cost, answered, *files))
     return site_api.Received(studies=tuple(found))
 
 
-def _cost(request: bytes, summary: bytes) -> dict[str, float]:
+def _with_cost(study: site_api.AnsweredStudy, request: bytes, summary: bytes) -> site_api.AnsweredStudy:
     asked, sent = Message.decode(request), Message.decode(summary)
     if header_of(asked).method != METHOD:
         raise ValueError("its sums had another layout")
-    return asdict(noise_and_cost(asked, sent, seals=is_sealed(sent))[1])
+    further, cost = noise_and_cost(asked, sent, seals=is_sealed(sent))
+    protection = protection_in(sent, "own_protection")
+    scale = protection.noise_scale / further  # the cost allows for that much already
+    variances = ((scale * protection.spared) ** 2, scale**2) if scale else msgspec.UNSET
+    return replace(study, cost=asdict(cost), variances=variances)
 
 
 def _just_before(study: str, submitted: bytes) -> Turn:

@@ -52,8 +52,9 @@ def repeats(fixed: Iterable[Batch]) -> dict[Batch, int]:
 def protection_for(asked: Iterable[Protection], repeat: int) -> Protection:
     """The most that any member asks for. The noise's variance doubles with each repeat, so that all the
     totals that ever hold a site's sums tell less than twice what one at the usual noise does."""
-    min_cells, noise_scales = zip(*((each.min_cell, each.noise_scale) for each in asked), strict=True)
-    return Protection(max(min_cells), max(noise_scales) * math.sqrt(2**repeat))
+    wanted = ((each.min_cell, each.noise_scale, each.noise_scale * each.spared) for each in asked)
+    min_cell, scale, on_outcomes = map(max, zip(*wanted, strict=True))
+    return Protection(int(min_cell), scale * math.sqrt(2**repeat), on_outcomes / scale if scale else 1.0)
 
 
 def partition(
@@ -86,13 +87,20 @@ def alike(labels: Mapping[str, Label], groups: Mapping[str, Hashable]) -> Iterat
 
 
 def _by_floor(labels: Iterable[Label]) -> Iterator[list[Label]]:
-    """Sets apart sites that ask for a far higher floor, which could keep the others' sums closed."""
-    first, *others = sorted(labels, key=lambda label: label.protection.floor)
+    """Sets apart sites that ask for a far higher floor, which could keep the others' sums closed.
+
+    Noise that spares the outcomes is no reason, since a total of its own would add more to them.
+    """
+
+    def floor(protection: Protection) -> float:
+        return Protection(protection.min_cell, protection.noise_scale * protection.spared).floor
+
+    first, *others = sorted(labels, key=lambda label: floor(label.protection))
     alike, joint = [first], first.protection
     for label in others:
         if label.protection != joint:
             joint = protection_for((joint, label.protection), 0)
-        if joint.floor > FLOOR_SPREAD * alike[0].protection.floor:
+        if floor(joint) > FLOOR_SPREAD * floor(alike[0].protection):
             yield alike
             alike, joint = [], label.protection
         alike.append(label)

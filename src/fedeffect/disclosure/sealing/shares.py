@@ -111,7 +111,8 @@ class _Holding:
     def of_vector(self, hand: Hand, count_shares: Sequence[bytes]) -> Vector:
         """It has zeros in the parts that stay closed."""
         counts = _added([label.counts for label in self._labels]) - _added(count_shares)
-        share = masks(self._layout, self._keys(hand)) - self._noise(hand, self._layout.noise_steps)
+        steps = self._protection.suited(self._layout).noise_steps
+        share = masks(self._layout, self._keys(hand)) - self._noise(hand, steps)
         if (share[: len(counts)] != _added([count_shares[number] for number in hand])).any():
             raise Refused("These are not the counts that were opened.")
         return share * self._layout.open_entries(counts, self._protection.floors(self._layout))
@@ -121,11 +122,11 @@ class _Holding:
 
     def _noise(self, hand: Hand, steps: Floats) -> Vector:
         """Each seed's is rounded by itself, so that the sum is the same however the seeds are grouped."""
-        scale = self._protection.noise_scale
+        scale, layout = self._protection.noise_scale, self._protection.suited(self._layout)
         deviations = roundable(steps * (scale / math.sqrt(SEEDS)))
         noise = np.zeros(len(steps))
         for number in hand:
-            normal = normal_draws(self._keys((number,)), self._layout.noise_digest + struct.pack("<d", scale))
+            normal = normal_draws(self._keys((number,)), layout.noise_digest + struct.pack("<d", scale))
             draws = self._layout.draws(normal, len(steps))
             draws *= deviations
             noise += np.rint(draws, out=draws)

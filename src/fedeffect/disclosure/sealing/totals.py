@@ -80,7 +80,7 @@ def totals(
             raise BadSummary(f"The opening leaves out {site}.")
         protection = sealed.protection_in(summary)
         own = unsealed(summary) if unsealed else layout
-        total = own.read(
+        total = protection.suited(own).read(
             sealed.vector_of(layout, summary), (site,), protection.min_cell, protection.noise_scale
         )
         found.append(replace(total, min_cell=protection.min_cell))
@@ -123,5 +123,7 @@ def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Messag
             f"The sealed sums of {some_of(batch.sites, _MOST_NAMED)} open to no possible total. One of those "
             "sites, or a coordinator, is faulty."
         )
-    total = layout.read(noisy, batch.sites, protection.floors(layout), protection.noise_scale)
+    total = protection.suited(layout).read(
+        noisy, batch.sites, protection.floors(layout), protection.noise_scale
+    )
     return replace(total, min_cell=protection.min_cell)

@@ -16,7 +16,7 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.messages.score.plan import SAMPLING_SHARE
 from fedeffect.messages.score.sealed import part
-from fedeffect.messages.sealed import Protection
+from fedeffect.messages.sealed import protection_in
 from fedeffect.messages.sums import Layout, Total
 
 PREDICTORS, COLUMNS = 2, 4
@@ -70,10 +70,9 @@ def cost_of_traits(rows: int) -> float:
 
 def read_traits(site: str, summary: Message) -> Total:
     """It has no sums if the site has too few patients."""
-    min_cell, noise_scale = summary.arrays["own_protection"].tolist()
-    floor = Protection(int(min_cell), noise_scale).floor
+    protection = protection_in(summary, "own_protection")
     layout = traits_layout(int(summary.arrays["rows"][0]))
-    return layout.read(summary.arrays["traits"], (site,), floor, noise_scale)
+    return layout.read(summary.arrays["traits"], (site,), protection.floor, protection.noise_scale)
 
 
 def patients_read(traits: Total) -> float:

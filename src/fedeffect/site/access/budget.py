@@ -22,9 +22,10 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.site.access import spending
 from fedeffect.site.access.groups import Asked, Counts, Sums
+from fedeffect.site.access.more_noise import CHOICES, USUAL, MoreNoise
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.access.verdict import NOISES, Cohorts, Entry, Looks, Verdict, judge
+from fedeffect.site.access.verdict import Cohorts, Entry, Looks, Verdict, judge
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question, Study
 from fedeffect.study.table import Table
@@ -65,43 +66,49 @@ class Budget:
         self._reserved: list[Entry] = []
         """Answers that are being computed."""
 
-    def noise_of(self, question: Question, version: str) -> int | None:
-        """The multiple of the noise's variance at which the question was admitted, on this table."""
-        query = "SELECT noise FROM admitted WHERE fitting = ? AND version = ? AND at > ?"
-        noise: int | None = self._database.value(
-            query, _fitting_key(question), version, time.time() - WINDOW_S
-        )
-        return noise
+    def noise_of(self, question: Question, version: str) -> MoreNoise | None:
+        """That with which the question was admitted, on this version of the table."""
+        query = "SELECT on_outcomes, on_the_rest FROM admissions WHERE fitting = ? AND version = ? AND at > ?"
+        rows = self._database.rows(query, _fitting_key(question), version, time.time() - WINDOW_S)
+        return MoreNoise(*rows[0]) if rows else None
 
     def admission(self, analyst: str, question: Question, check: Check) -> Verdict:
         """Judges a whole study before its first round, and chooses the noise of every round."""
         entry = Entry("admission of " + _fitting_key(question), analyst, _expected(question, check.policy))
         with self._counting(entry):
-            return self._verdict(entry, check, noises=[*NOISES])
+            return self._verdict(entry, check, noises=CHOICES)
 
     def admit(
-        self, study: str, analyst: str, question: Question, version: str, policy: Policy, noise: int
-    ) -> int:
+        self, study: str, analyst: str, question: Question, version: str, policy: Policy, noise: MoreNoise
+    ) -> MoreNoise:
         """Sets the study's cost aside until its estimate is charged. Gives the noise, which a twin may have
         fixed meanwhile."""
         is_free = Noise(Limits(min_cell=policy.release.min_cell, mu=policy.release.mu)).is_off
         expected = None if is_free else spending.written(_expected(question, policy, noise=noise))
-        row = _fitting_key(question), version, noise, study, analyst, time.time(), expected
+        row = _fitting_key(question), version, *noise, study, analyst, time.time(), expected
         with self._database.transaction(durable=False) as connection:
-            connection.execute("DELETE FROM admitted WHERE at <= ?", [time.time() - WINDOW_S])
-            connection.execute("INSERT OR IGNORE INTO admitted VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+            connection.execute("DELETE FROM admissions WHERE at <= ?", [time.time() - WINDOW_S])
+            connection.execute("INSERT OR IGNORE INTO admissions VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row)
         return self.noise_of(question, version) or noise
 
     def release(self, study: str) -> None:
         """Frees what was set aside for a study that has ended."""
-        if self._database.value("SELECT 1 FROM admitted WHERE study = ? AND expected NOT NULL", study):
-            self._database.change("UPDATE admitted SET expected = NULL WHERE study = ?", study, durable=False)
+        if self._database.value("SELECT 1 FROM admissions WHERE study = ? AND expected NOT NULL", study):
+            self._database.change(
+                "UPDATE admissions SET expected = NULL WHERE study = ?", study, durable=False
+            )
 
     def free_memory(self) -> None:
         self._sets = {}
 
     def reserving(
-        self, key: str, analyst: str, question: Question, policy: Policy, dry_run: bool, noise: int = 1
+        self,
+        key: str,
+        analyst: str,
+        question: Question,
+        policy: Policy,
+        dry_run: bool,
+        noise: MoreNoise = USUAL,
     ) -> AbstractContextManager[None]:
         """Counts an answer that is being computed against any other task's check. Keep the turn from the end
         of this to `charge`."""
@@ -116,7 +123,7 @@ class Budget:
             self._reserved.remove(entry)
 
     def charge(
-        self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy, noise: float = 1
+        self, key: str, analyst: str, question: Question, cost: Cost, policy: Policy, noise: MoreNoise = USUAL
     ) -> None:
         """Records an answer, once for each `key`. An estimate's cost includes that of its fitting."""
         self._enter(key, analyst, _sums(question, cost, policy, noise))
@@ -125,10 +132,16 @@ class Budget:
             with self._database.transaction(durable=False) as connection:
                 connection.execute("DELETE FROM spending WHERE key = ?", [fitting])
                 connection.execute("DELETE FROM accounted WHERE study GLOB ?", [fitting + "*"])
-                connection.execute("UPDATE admitted SET expected = NULL WHERE fitting = ?", [fitting])
+                connection.execute("UPDATE admissions SET expected = NULL WHERE fitting = ?", [fitting])
 
     def charge_fitting(
-        self, key: str, analyst: str, question: Question, policy: Policy, family: int = 0, noise: float = 1
+        self,
+        key: str,
+        analyst: str,
+        question: Question,
+        policy: Policy,
+        family: int = 0,
+        noise: MoreNoise = USUAL,
     ) -> None:
         """Records a round that fits the models, since a coordinator may never ask for the estimate."""
         fitting = _fitting_key(question)
@@ -139,7 +152,7 @@ class Budget:
         )
 
     def fitting_verdict(
-        self, analyst: str, question: Question, check: Check, family: int = 0, noise: int = 1
+        self, analyst: str, question: Question, check: Check, family: int = 0, noise: MoreNoise = USUAL
     ) -> Verdict:
         """Unless the study's cost is set aside, its first round is judged as the whole study would be. Later
         ones are judged by their number. Those for the models of each `family` of subgroups are counted apart.
@@ -149,7 +162,7 @@ class Budget:
             rounds = self._database.value(count, f"{fitting} {family} *")
             is_endless = rounds >= _MOST_ROUNDS and analyst not in check.policy.approval.trusted
             return Verdict("ask" if is_endless else "answer", noise)
-        if self._database.value("SELECT 1 FROM admitted WHERE fitting = ? AND expected NOT NULL", fitting):
+        if self._database.value("SELECT 1 FROM admissions WHERE fitting = ? AND expected NOT NULL", fitting):
             return Verdict("answer", noise)
         return self.verdict(fitting, analyst, question, check, noise=noise)
 
@@ -200,7 +213,11 @@ class Budget:
             question = msgspec.convert(each.definition, Study).question()
             asked: Asked = _expected(question, policy, each.answer == "dry_run")
             if each.cost:
-                asked = _sums(question, msgspec.convert(each.cost, Cost), policy)
+                usual = question.noise_factor / policy.release.mu**2
+                noise = MoreNoise(
+                    *(max(round(told / usual, 6), 1) for told in each.variances or (usual, usual))
+                )
+                asked = _sums(question, msgspec.convert(each.cost, Cost), policy, noise)
             elif each.answer == "refusal":
                 asked = _of_a_refusal(question, policy)
             key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))
@@ -219,7 +236,7 @@ class Budget:
         check: Check,
         dry_run: bool = False,
         occasion: str | None = None,
-        noise: int = 1,
+        noise: MoreNoise = USUAL,
     ) -> Verdict:
         """On one answer, whose noise is fixed. Its cost is not yet known, so it counts as a small study's,
         which is the dearest.
@@ -240,7 +257,7 @@ class Budget:
             return self._verdict(entry, check)
 
     def _verdict(
-        self, new: Entry, check: Check, occasion: str | None = None, noises: Sequence[int] = (1,)
+        self, new: Entry, check: Check, occasion: str | None = None, noises: Sequence[MoreNoise] = (USUAL,)
     ) -> Verdict:
         trusted, since = check.policy.approval.trusted, time.time() - WINDOW_S
         is_repeat = self._database.value("SELECT 1 FROM spending WHERE key = ?", new.key)
@@ -250,7 +267,7 @@ class Budget:
         rows = self._database.rows(
             query + "ORDER BY rowid", since, *((new.key, 1) if is_repeat else (_AGAIN, 0))
         )
-        query = "SELECT fitting, analyst, expected, 0 FROM admitted WHERE at > ? AND expected NOT NULL"
+        query = "SELECT fitting, analyst, expected, 0 FROM admissions WHERE at > ? AND expected NOT NULL"
         set_aside = [] if is_repeat else self._database.rows(query, since)
         reserved = [each for each in self._reserved if each.key != new.key and not is_repeat]
         sets = self._sets_for(check.table)
@@ -264,7 +281,7 @@ class Budget:
             rows += [row for row in set_aside if row[0] not in computing]
             recent = [Entry(key, whose, spending.read(text, spent)) for key, whose, text, spent in rows]
             if is_repeat and recent:  # its cost is known
-                new, noises = new._replace(asked=recent[0].asked), [1]
+                new, noises = new._replace(asked=recent[0].asked), [USUAL]
             recent = [
                 each
                 for each in recent + reserved
@@ -315,11 +332,12 @@ def _fitting_key(question: Question) -> str:
     return "fitting " + sha256(canonical_json(without_measurements(question)))
 
 
-def _sums(question: Question, cost: Cost, policy: Policy, noise: float = 1) -> Sums:
-    return Sums(question, charged(question, cost) * (policy.release.mu**2 / question.noise_factor / noise))
+def _sums(question: Question, cost: Cost, policy: Policy, noise: MoreNoise = USUAL) -> Sums:
+    scale = policy.release.mu**2 / question.noise_factor
+    return Sums(question, noise.lowers(charged(question, cost) * scale))
 
 
-def _expected(question: Question, policy: Policy, dry_run: bool = False, noise: int = 1) -> Sums:
+def _expected(question: Question, policy: Policy, dry_run: bool = False, noise: MoreNoise = USUAL) -> Sums:
     return _sums(question, DRY_RUN if dry_run else expected_cost(question), policy, noise)
 
 

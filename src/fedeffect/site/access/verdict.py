@@ -8,8 +8,10 @@ Past either limit, the site sits out if cohorts or subgroups differ by a few pat
 That reads no outcome. A person is asked only if it is how a study reads its columns that singles someone out.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from functools import cache
 from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
@@ -17,16 +19,17 @@ import numpy as np
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.exposure import Exposure, Exposures, Reading
-from fedeffect.site.access.groups import Asked
+from fedeffect.site.access.groups import Asked, Sums
 from fedeffect.site.access.influence import Column
+from fedeffect.site.access.more_noise import MULTIPLES, USUAL, MoreNoise
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
 
-NOISES = {1: 0.03, 2: 0.05, 4: 0.08, 8: 0.1, 16: 1.0}
-"""The multiples of the noise's variance that a site may ask for. At each, a study may take this share of
-what a patient has left. journal/budget-for-small-hospitals.md has the trials."""
+_SHARES = dict(zip(MULTIPLES, (0.025, 0.04, 0.06, 0.07, 0.1), strict=True))
+"""With so many times the noise, a study may take this share of what a patient has left.
+journal/budget-for-small-hospitals.md has the trials."""
 
 SITS_OUT = (
     "The site sat out to protect a patient. The cohorts or subgroups of recent studies differ there by so "
@@ -35,7 +38,7 @@ SITS_OUT = (
 
 # These are judgements.
 _POOLED = 2  # the budgets that all analysts have together
-_FREE = 0.3  # the share of those that is spent with no more noise
+_FREE = 0.2  # the share of those that is spent with no more noise
 _USABLE = 0.9  # and that at which a site sits out, before any chance finding in the values would ask a person
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
@@ -45,7 +48,7 @@ Looks = dict[tuple[str | None, str], tuple[set[str], float]]
 
 class Verdict(NamedTuple):
     action: Literal["answer", "sit out", "ask"]
-    noise: int = 1
+    noise: MoreNoise = USUAL
 
 
 class Entry(NamedTuple):
@@ -75,28 +78,33 @@ class _Limit(NamedTuple):
     is_pooled: bool
     no_rise: float
     """A study that adds nothing is not stopped for others', or they could stop its analyst."""
+    of_outcomes: float
+    """The share of the study's cost that is in the sums of outcomes."""
 
-    def is_spared(self, noise: int) -> bool:
+    def is_spared(self, noise: MoreNoise, *, by_design: bool) -> bool:
         """Whether the study takes no more than its share of what any patient has left."""
-        free = _FREE * self.most
-        for regression in (self.exposure.by_design, self.exposure.not_aimed):
-            before, after = (regression.above(free, share) for share in (0, 1 / noise))
-            room = np.maximum(NOISES[noise] * (_USABLE * self.most - before), self.no_rise / noise)
-            if np.any(after > np.maximum(before + room, free)):
-                return False
-        return True
+        free, cost = _FREE * self.most, self._cost(noise)
+        share = _SHARES[int(noise.on_outcomes if self.of_outcomes > 0.5 else noise.on_the_rest)]
+        regression = self.exposure.by_design if by_design else self.exposure.not_aimed
+        before, after = regression.above(free, 0), regression.above(free, cost)
+        room = np.maximum(share * (_USABLE * self.most - before), self.no_rise * cost)
+        return bool(np.all(after <= np.maximum(before + room, free)))
 
-    def is_passed(self, noise: int, *, by_design: bool) -> bool:
-        most = self.most * (_USABLE if by_design and self.is_pooled else 1)
+    def is_passed(self, noise: MoreNoise, *, by_design: bool) -> bool:
+        most, cost = self.most * (_USABLE if by_design and self.is_pooled else 1), self._cost(noise)
         regression = self.exposure.by_design if by_design else self.exposure.of_all
-        before, after = (regression.above(most, share) for share in (0, 1 / noise))
-        return bool(np.any(after > np.maximum(before + self.no_rise / noise, most)))
+        before, after = regression.above(most, 0), regression.above(most, cost)
+        return bool(np.any(after > np.maximum(before + self.no_rise * cost, most)))
 
-    def is_passed_by_values(self, noise: int) -> bool:
-        after = self.exposure.by_values(1 / noise)
+    def is_passed_by_values(self, noise: MoreNoise) -> bool:
+        after = self.exposure.by_values(cost := self._cost(noise))
         return after > self.most and not (
-            self.is_pooled and after <= self.exposure.by_values(0) + self.no_rise / noise
+            self.is_pooled and after <= self.exposure.by_values(0) + self.no_rise * cost
         )
+
+    def _cost(self, noise: MoreNoise) -> float:
+        """As a share of that with the usual noise."""
+        return self.of_outcomes / noise.on_outcomes + (1 - self.of_outcomes) / noise.on_the_rest
 
 
 def judge(
@@ -106,14 +114,20 @@ def judge(
     policy: Policy,
     sets: PatientSets,
     looks: Looks,
-    noises: Sequence[int],
+    noises: Sequence[MoreNoise],
 ) -> Verdict:
     """The new entry's cost is that with no more noise."""
     if isinstance(table, Cohorts) and _counts_a_concept(new, recent, table, policy):
         return Verdict("ask")
     near = [*_near_limits(new, recent, table, policy, sets, looks)]
-    pooled = [each for each in near if each.is_pooled]
-    noise = next((n for n in noises[:-1] if all(each.is_spared(n) for each in pooled)), noises[-1])
+    pooled = [each for each in near if each.is_pooled and len(noises) > 1]
+
+    def spares(noise: MoreNoise, by_design: bool) -> bool:
+        return all(each.is_spared(noise, by_design=by_design) for each in pooled)
+
+    if not spares(noises[-1], by_design=True):  # so that the studies which take less may go on
+        return Verdict("sit out")
+    noise = next((each for each in noises if spares(each, True) and spares(each, False)), noises[-1])
     if any(each.is_passed(noise, by_design=True) for each in near):
         return Verdict("sit out")
     if any(each.is_passed(noise, by_design=False) or each.is_passed_by_values(noise) for each in near):
@@ -126,6 +140,13 @@ def _near_limits(
 ) -> Iterator[_Limit]:
     exposures, budget = Exposures(sets, policy.release.min_cell), policy.approval.budget
     linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
+
+    @cache
+    def of_outcomes() -> dict[str, float]:
+        if not isinstance(asked := new.asked, Sums):
+            return {}
+        return Sums(asked.question, MoreNoise(1, math.inf).lowers(asked.cost)).columns
+
     for name, cost in sorted(new.asked.columns.items()):
         column = table.column(name) if isinstance(table, Cohorts) else Column(table, name)
         theirs = linked(name) if linked else ((at, column) for at in range(len(recent)))
@@ -145,7 +166,8 @@ def _near_limits(
             exposure = exposures.of(Reading(new.asked, column), readings, extrapolates=whose is not None)
             looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
             if found > near:
-                yield _Limit(exposure, most, whose is None, budget * (_NO_OWN_RISE if whose else _NO_RISE))
+                no_rise = budget * (_NO_OWN_RISE if whose else _NO_RISE)
+                yield _Limit(exposure, most, whose is None, no_rise, of_outcomes().get(name, 0.0) / cost)
 
 
 def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:

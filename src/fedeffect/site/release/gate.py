@@ -32,6 +32,7 @@ from fedeffect.messages.summaries import check_summary, sealed_layout, summary_b
 from fedeffect.messages.sums import Layout
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget, is_charged, occasion_of, opened_in
+from fedeffect.site.access.more_noise import MoreNoise
 from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
 from fedeffect.site.release.outbox import Outbox
@@ -179,7 +180,7 @@ class Gate:
             return refusal
         question = question_of(answer.request)
         self._charged_again(answer)
-        noise = answer.limits.further_noise**2
+        noise = MoreNoise.of(answer.limits)
         if sent.cost and not Noise(answer.limits).is_off:
             self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy, noise)
         elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:

@@ -5,7 +5,6 @@ Only the thread that holds the turn, which is the lock in `threads`, may call it
 
 import dataclasses
 import json
-import math
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -31,6 +30,7 @@ from fedeffect.messages.request import essence, header_of, question_of
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Aside, Budget, Check, is_charged, occasion_of
+from fedeffect.site.access.more_noise import USUAL, MoreNoise
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.access.verdict import SITS_OUT, Verdict
@@ -345,7 +345,9 @@ class Responder:
         if verdict.action != "answer":
             self._await_approval(task, question)
 
-    def _admitted_noise(self, task: site_api.Task, question: Question, version: str, check: Check) -> int:
+    def _admitted_noise(
+        self, task: site_api.Task, question: Question, version: str, check: Check
+    ) -> MoreNoise:
         """Profile's counts are not charged, so a study that would be stopped later is stopped before them."""
         if (noise := self._budget.noise_of(question, version)) is None:
             self._obey(verdict := self._budget.admission(task.owner, question, check), task, question)
@@ -420,9 +422,9 @@ class Responder:
         if isinstance(snapshot, Snapshot):
             repeats.check(header, self._site, snapshot, policy, limits, workspace.memo)
         check = self._check(snapshot, policy, aside)
-        noise = 1 if header.dry_run else self._admitted_noise(task, study, snapshot.version, check)
+        noise = USUAL if header.dry_run else self._admitted_noise(task, study, snapshot.version, check)
         if header.step != "profile":
-            limits = replace(limits, further_noise=math.sqrt(noise))
+            limits = noise.added_to(limits)
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         is_kept = self._outbox.answer(key) is not None
         occasion = occasion_of(task, request, limits)
