@@ -41,14 +41,18 @@ Codes for unknown and filler dates are found by `dictionary/fillers.py`, and oth
 - Every outcome in the 60 days after death was first a loss. That refused a sound test whose records simply go on after death. As for late deaths, they must bunch.
 - The shortfall of mapped records was first reduced by three standard deviations before it was weighed. A generated case then lost 7% of its records in silence. With the estimate itself it still passed, since late patients' records were denser.
   So an excess of unmapped records that could hide 5% of an outcome always warns.
+- Any second lookback in another unit first settled that unit. But if it is only a covariate, the cohort's criterion still skips those patients. It must now have the same roles.
 - A site's scale was first taken to be normal. Creatinine in µmol/L then seemed to reach a threshold of 1, and of two sites the sound one was blamed.
 
 ## Evidence
 
-- `tests/omop/test_accounts.py` spoils a hospital in 17 ways that must give the very same counts, and in over 35 that must be named. Thirty seeded mixtures, with 1% to all of the patients spoilt, must be named or be right to 5% or 21 patients.
+- `tests/omop/test_accounts.py` spoils a hospital in 17 ways that must give the very same counts, and in 41 that must be named. Release 0.6.0 got 6 of the first right, and named 6 of the second. Thirty seeded mixtures, with 1% to all of the patients spoilt, must be named or be right to 5% or 21 patients.
 - Eight designs at three synthetic hospitals, and two at Eunomia, give the same keys and columns as 0.6.0, byte for byte, with `covariate_days` stated. No synthetic hospital has any doubt.
   Eunomia on treatment is warned that its exposures last one day, which is true.
-- A first cohort at those hospitals took 0.7 to 1.5 s of processor time, against 0.4 to 1.0 s. That includes loading the store and the wider history, which came in at the same time. Large sites were not measured.
+- A first cohort of 139,060 patients and 180 outcomes, at a synthetic hospital of 575,832 people with 200 MB for the engine, took 27.8 s of processor time, against 13.8 s in 0.6.0 (one run each, on a busy machine).
+  The account's queries took 7.6 s of that. Loading the store came in at the same time.
+- With 5% of that hospital's conditions retired, a rising 1 to 5% unmapped, 0.25% undated and 0.05% of an unknown concept, it took 35.5 s. Nothing was refused, and the last fault gave a warning.
+- The MIMIC-IV demo in OMOP form, whose dates run from 2110 to 2202, publishes a study of 96 admissions with `include_only` sets. Its own `concept` table has only local ids, so it was left out. It was not tried with a full vocabulary.
 
 ## What it did not do
 

@@ -113,10 +113,26 @@ def test_the_names_of_results_say_which_are_in_doubt(tmp_path, names, cause):
     assert causes_of(compiled(tmp_path, *ways, document=document), document) == {cause} - {None}
 
 
-def test_a_second_lookback_settles_its_unit(tmp_path):
-    document = copy.deepcopy(STUDY)
+def test_a_second_lookback_settles_its_unit_only_if_it_chooses_patients_too(tmp_path):
+    document = copy.deepcopy(STUDY) | {"covariates": ["molar"]}
     document["lookbacks"]["molar"] = STUDY["lookbacks"]["creatinine"] | {"unit": spoilt.UMOL_L}
-    assert not causes_of(compiled(tmp_path, (DOUBTED["other units"][0], 0.6), document=document), document)
+    table = compiled(tmp_path, (DOUBTED["other units"][0], 0.6), document=document)
+    with pytest.raises(NotEstimable, match="'creatinine' rightly"):
+        vetted(table, document)
+    either = document | {"cohort": "creatinine < 1.5 OR molar < 133", "covariates": []}
+    assert not causes_of(table, either)
+
+
+def test_a_count_is_in_doubt_though_its_patients_have_other_records(tmp_path):
+    def twice(tables, people):
+        first = tables[spoilt.TESTS].query(f"result == {spoilt.NEGATIVE}").drop_duplicates("person")
+        first = first.assign(day=first.person.map(tables[spoilt.DRUGS].groupby("person").day.min()) - 9)
+        more = first.assign(result=spoilt.POSITIVE), first.assign(result=spoilt.DETECTED, day=first.day - 1)
+        tables[spoilt.TESTS] = pd.concat([tables[spoilt.TESTS], *more])
+
+    document = changed("lookbacks", "codes", concepts="infection")
+    with pytest.raises(NotEstimable, match=r"'codes' rightly: .*\(Detected\)"):
+        vetted(compiled(tmp_path, (twice, 1), document=document), document)
 
 
 def test_a_refusal_names_the_unit_but_a_mere_covariate_keeps_the_site_in(tmp_path):

@@ -8,7 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.profile.tallying import descriptions
-from fedeffect.cohort.vetting.unrecorded_outcomes import are_common, unrecorded_outcomes, weighty_doubts
+from fedeffect.cohort.vetting.unrecorded_outcomes import (
+    are_common,
+    relevant_doubts,
+    unrecorded_outcomes,
+    weighty_doubts,
+)
 from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
@@ -120,7 +125,7 @@ def _state_account(
     exact = np.zeros(arrays["omop_account"].shape, np.int64)
     for name, people in stated.set_people.items():
         exact[rows[name], 0] = people
-    for doubt in stated.doubts:
+    for doubt in relevant_doubts(question, stated.doubts):
         cell = rows[doubt.concept_set], 1 + reasons[doubt.reason]
         exact[cell] = max(exact[cell], doubt.patients or 0)
     further = {*outcomes_of(question)[1:]}

@@ -4,6 +4,7 @@ whatever rests on records that are in doubt.
 The first is judged by the whole database, so a cohort that happens to have no event stays in.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from functools import lru_cache
 from typing import Any, cast
@@ -22,7 +23,7 @@ from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.events import TABLES, CohortTable, Doubt, Events, Provenance
 from fedeffect.study.omop.reasons import REASONS, in_words
 from fedeffect.study.omop.sections import as_set
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import Role, uses
 
 
 def are_common(stated: Provenance, limits: Limits) -> dict[str, bool]:
@@ -69,18 +70,28 @@ def weighty_doubts(header: Header, stated: Provenance, limits: Limits) -> Iterat
             yield Doubt(
                 reason="other names", concept_set=name, patients=None, tolerated=0, example=(own, None)
             )
-    if not (doubts := [each for each in stated.doubts if each.could_matter]):
-        return
-    read, unused = {None, *(column for _, column in uses(question))}, unused_sets(question)
-    for doubt in (each for each in doubts if each.column in read and each.concept_set not in unused):
+    for doubt in relevant_doubts(question, [each for each in stated.doubts if each.could_matter]):
         if _is_enough(doubt.patients, doubt, stated, limits, "loss", least=doubt.tolerated or 0):
+            yield doubt
+
+
+def relevant_doubts(question: Question, doubts: Collection[Doubt]) -> Iterator[Doubt]:
+    """Those about records that this study reads. One cohort serves many studies."""
+    if not doubts:
+        return
+    roles, unused = defaultdict[str | None, set[Role]](set), unused_sets(question)
+    for role, column in uses(question):
+        roles[column].add(role)
+    for doubt in (each for each in doubts if each.concept_set not in unused):
+        is_read_otherwise = any(roles[doubt.column] <= roles[each] for each in doubt.unless)
+        if doubt.column is None or (roles[doubt.column] and not is_read_otherwise):
             yield doubt
 
 
 def _is_enough(
     patients: int | None, doubt: Doubt, stated: Provenance, limits: Limits, use: str, least: int = 0
 ) -> bool:
-    about = use, doubt.reason, stated.set_hashes.get(doubt.concept_set or ""), doubt.column
+    about = use, doubt.reason, stated.set_hashes.get(doubt.concept_set or ""), doubt.column, doubt.unless
     return patients is None or is_enough(patients, limits, *about, least=least)
 
 

@@ -5,7 +5,7 @@ Whether the site then sits out tells of patients, so `cohort/vetting` decides th
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -27,7 +27,12 @@ _CHECKED_VALUES = 16_384
 _OF_ANY_DAY = ("undated records", "unended records", "unclosed visits")
 """Such a record may bear on any day, so it is weighed against all of its set's."""
 _OF_LENGTH = ("blank ends", "one-day records")
-_COUNTED_AS = {"blank results": "results that may be lost", "unclosed visits": "unended records"}
+_READ_ELSEWHERE = "units of other lookbacks"
+_COUNTED_AS = {
+    "blank results": "results that may be lost",
+    "unclosed visits": "unended records",
+    _READ_ELSEWHERE: "other units",
+}
 _ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
 _MANY_ROUGH = 0.25  # of a set's dates, where chance gives under a tenth
 ARMS = "(SELECT DISTINCT person, treated FROM starts WHERE treated IS NOT NULL)"
@@ -43,6 +48,7 @@ class Count(NamedTuple):
     column: str | None = None  # the only one that it bears on
     share: float | None = None  # that may be lost, if not its reason's
     example: tuple[int, int] | None = None  # the commonest concept behind it, and its patients
+    unless: tuple[str, ...] = ()  # as for a `Doubt`
 
 
 class Reading(NamedTuple):
@@ -71,8 +77,8 @@ def readings(design: Design, names: Collection[str]) -> Iterator[Reading]:
 def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator[Count]:
     """Of the engine's `doubts`, for each reading, in each arm and in all.
 
-    A missed record counts only if its patient has no other that is used. A misread one counts by its share of
-    her records.
+    A missed record counts only if its patient has no other that is used, or her records are counted. A
+    misread one counts by its share of her records.
     """
     engine.run(
         """INSERT INTO doubts SELECT place, person, day, last_day, 'undated records', false, NULL FROM matches
@@ -88,7 +94,9 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
             FROM (
                 SELECT id, person, day, unit, CASE WHEN is_valued = 0 THEN NULL
                     WHEN value IS NULL THEN 'blank values'
-                    WHEN (id, unit) NOT IN (SELECT id, unit FROM settled_units) THEN 'other units'
+                    WHEN (id, unit) NOT IN (SELECT id, unit FROM units) THEN 'other units'
+                    WHEN (id, unit) NOT IN (SELECT id, unit FROM units WHERE is_own = 1)
+                        THEN '{_READ_ELSEWHERE}'
                     WHEN (id, unit, value) IN (SELECT id, unit, value FROM codes) THEN 'codes for unknown'
                 END AS reason
                 FROM matches JOIN readings USING (place)
@@ -98,13 +106,13 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
                 is_missed AND reason <> 'undated records', example
             FROM doubts JOIN readings USING (place)
         ), by_patient AS (
-            SELECT id, person, reason, is_missed, count(*) AS records, min(example) AS example,
+            SELECT id, person, reason, is_missed, is_counted, count(*) AS records, min(example) AS example,
                 sum(count(*) FILTER (is_used)) OVER (PARTITION BY id, person) AS used
             FROM entries JOIN readings USING (id) LEFT JOIN cohort USING (person)
             WHERE is_whole = 1 OR day::BIGINT - day0 BETWEEN first_day AND least(last_day, at_risk)
-            GROUP BY id, person, reason, is_missed
+            GROUP BY id, person, reason, is_missed, is_counted
         ), weighed AS (
-            SELECT *, CASE WHEN is_missed THEN 1000 * (used = 0)::INT
+            SELECT *, CASE WHEN is_missed THEN 1000 * (used = 0 OR is_counted = 1)::INT
                 WHEN reason IN ('unended records', 'unclosed visits') THEN 1000
                 ELSE least(1000 * records // greatest(used, 1), 1000) END AS weight
             FROM by_patient LEFT JOIN {ARMS} USING (person)
@@ -131,12 +139,14 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
                 reading.column,
                 _share_of(reason, is_missed),
                 example and example[::-1],
+                tuple(_in_other_units(design, reading)) if reason == _READ_ELSEWHERE else (),
             )
-    engine.run("DROP TABLE readings; DROP TABLE settled_units; DROP TABLE codes")
+    engine.run("DROP TABLE readings; DROP TABLE units; DROP TABLE codes")
 
 
 def _doubt_rough_dates(engine: Engine, design: Design) -> None:
     """An outcome that is dated to the start or middle of its month or year may have come once at risk."""
+    at_risk = f"SELECT person, (day0 + {design.landmark + 1})::INT AS first_day FROM cohort"
     for span, is_rough in _ROUGH_DATES.items():
         engine.run(
             f"""INSERT INTO doubts SELECT place, person, first_day, first_day, 'rough dates', true, NULL
@@ -144,8 +154,7 @@ def _doubt_rough_dates(engine: Engine, design: Design) -> None:
                 SELECT place, person, day, DATE '1970-01-01' + day AS date FROM matches
                 WHERE {in_sets(design, design.outcomes)} AND domain IS NOT NULL AND NOT is_undated(day)
                 QUALIFY {is_rough} AND avg(({is_rough})::INT) OVER (PARTITION BY place) > {_MANY_ROUGH}
-            ) JOIN (SELECT person, (day0 + {design.landmark + 1})::INT AS first_day
-            FROM cohort) USING (person)
+            ) JOIN ({at_risk}) USING (person)
             WHERE day < first_day AND date >= date_trunc('{span}', DATE '1970-01-01' + first_day)"""
         )
 
@@ -171,7 +180,7 @@ def _share_of(reason: str, is_missed: bool) -> float | None:
 
 
 def _put_readings(engine: Engine, design: Design, read: list[Reading]) -> None:
-    """A unit is settled if the study reads it in any lookback of the same concepts, or says to ignore it."""
+    """Leaves the tables `readings`, `units` with those that the study knows of, and `codes` for unknown."""
     places = {name: place for place, name in enumerate(design.concepts)}
     valued = {at: each.lookback for at, each in enumerate(read) if each.lookback and each.lookback.units}
     engine.put(
@@ -182,22 +191,33 @@ def _put_readings(engine: Engine, design: Design, read: list[Reading]) -> None:
             "first_day": [each.days[0] if each.days else 0 for each in read],
             "last_day": [each.days[1] if each.days else 0 for each in read],
             "is_whole": [each.days is None for each in read],
+            "is_counted": [bool(each.lookback and each.lookback.take == "count") for each in read],
             "is_valued": [at in valued for at in range(len(read))],
         },
     )
-    settled = [
-        (at, unit)
+    units = [
+        (at, unit, each is own)
         for at, own in valued.items()
-        for each in valued.values()
-        if design.concepts[each.concepts] == design.concepts[own.concepts]
+        for each in (own, *_in_other_units(design, read[at]).values())
         for unit in (*each.units, *(each.ignored_units or ()))
     ]
-    engine.put("settled_units", {"id": [at for at, _ in settled], "unit": [unit for _, unit in settled]})
+    engine.put("units", dict(zip(("id", "unit", "is_own"), np.reshape(units, (-1, 3)).T, strict=True)))
     engine.run("CREATE TEMP TABLE codes (id BIGINT, unit BIGINT, value FLOAT)")
     for at, lookback in valued.items():
         for unit in lookback.units:
             codes = _codes(engine, places[lookback.concepts], unit)
             engine.run(f"INSERT INTO codes SELECT {at}, {unit:d}, unnest($codes::FLOAT[])", codes=codes)
+
+
+def _in_other_units(design: Design, reading: Reading) -> dict[str, Lookback]:
+    """The lookbacks that read the same concepts' values in a unit that this one does not."""
+    own = reading.lookback.units if reading.lookback else {}
+    return {
+        column: each
+        for column, each in design.lookbacks.items()
+        if design.concepts[each.concepts] == design.concepts[reading.concept_set]
+        and each.units.keys() - own.keys()
+    }
 
 
 def _codes(engine: Engine, place: int, unit: int) -> list[float]:
@@ -237,22 +257,23 @@ def weigh(
     counts: Iterable[Count],
     accepted: Collection[str],
 ) -> Iterator[Doubt]:
-    """The largest count of each kind, and the one that is furthest past its share, if that is another."""
+    """The largest count of each kind, and the largest that passes its share, if that is another."""
     counted = [each for each in counts if each.patients >= 1]
     examples = sorted({each.example[0] for each in counted if each.example})
     names = names_of(engine, tables, examples) if examples else {}
     struck = set_patients(engine, design)
-    alike: dict[tuple[str, str | None, str | None], list[Doubt]] = {}
+    alike: dict[Hashable, list[Doubt]] = {}
     for each in counted:
         share = each.share or REASONS[each.reason].most or _harmless(design, each.concept_set, struck)
         concept, patients = each.example or (0, 0)
-        alike.setdefault((each.reason, each.concept_set, each.column), []).append(
+        alike.setdefault((each.reason, each.concept_set, each.column, each.unless), []).append(
             Doubt(
                 reason=each.reason,
                 concept_set=each.concept_set,
                 patients=int(each.patients),
                 tolerated=None if each.reason in accepted else int(share * each.among),
                 column=each.column,
+                unless=each.unless,
                 example=(names[concept], patients) if names.get(concept) else None,
             )
         )

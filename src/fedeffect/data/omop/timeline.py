@@ -82,10 +82,9 @@ def _unmapped(engine: Engine, design: Design, resolved: Resolved, domain: int) -
     excess = int(unmapped[is_worse].sum() - np.rint(usual[is_worse]).sum())
     engine.put("worse", {"period": periods[is_worse]})
     [(days, worse_days)] = engine.rows(
-        f"""SELECT (SELECT sum(at_risk) FROM cohort), sum(greatest(0,
-            least(day0 + at_risk, {_PERIOD_DAYS} * (period + 1) - 1) - greatest(day0, {_PERIOD_DAYS} * period
-                - 1)
-        )) FROM cohort, worse"""
+        f"""SELECT (SELECT sum(at_risk) FROM cohort),
+            sum(greatest(least(day0 + at_risk, eve + {_PERIOD_DAYS}) - greatest(day0, eve), 0))
+        FROM cohort, (SELECT {_PERIOD_DAYS} * period - 1 AS eve FROM worse)"""
     )
     odds = worse_days / max(days - worse_days, 1)
     mapped = records - unmapped

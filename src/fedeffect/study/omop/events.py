@@ -67,6 +67,8 @@ class Doubt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     tolerated: int | None
     """The most patients that could not move the answer. None if the hospital has accepted it."""
     column: str | None = None  # the only one that it bears on
+    unless: tuple[str, ...] = ()
+    """Other columns that read these records. There is no doubt if the study uses them as it does `column`."""
     domain: Domain | None = None  # whose table the site lacks
     example: tuple[str, int | None] | None = None
     """The name of the commonest concept behind it, and that one's patients."""
