@@ -203,6 +203,7 @@ def test_the_job_s_count_finds_an_earlier_export_that_no_record_shows(site, tabl
         site.refresh(person=100, **{CONDITIONS: len(rows)})
     with pytest.raises(NotRefreshed):
         cohort(site)
+    assert len([*site.home.stores_folder.iterdir()]) == 1
     old.unlink()
     with pytest.raises(TableError, match="'person'"):
         site.refresh(persons=100)
@@ -227,5 +228,5 @@ def test_no_study_goes_on_with_a_cohort_that_an_earlier_release_compiled(site, m
         cohort(site)
     cohorts = DesignCohorts(site.restart().cohorts, DESIGN, open_policy(), lambda: None)
     (version,) = cohorts.versions()
-    assert cohorts.open(version) is None and cohorts.cohorts.latest(DESIGN, open_policy()).version == version
+    assert cohorts.open(version) is None and cohorts.cohorts.open(version)
     assert cohorts.open(cohorts.current().version)

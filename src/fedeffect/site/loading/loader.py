@@ -78,8 +78,6 @@ class Loader:
         """Loads the source, once a database's locks allow. `rows` is as for `Manifest.check_rows`."""
         with self._lock, self._alone(waits=True):
             source = self.source()
-            if last := self.manifest():  # a refresh that failed may have left one
-                self._stores.prune([last.version])
             while True:
                 try:
                     manifest = self._read(source)
@@ -90,7 +88,11 @@ class Loader:
                     with suppress(OSError):
                         write_file(self._home.refresh_fault_file, error.reason.encode())
                     raise
-            manifest.check_rows(rows or {})
+            try:
+                manifest.check_rows(rows or {})
+            except TableError:
+                self._stores.prune([last.version] if (last := self.manifest()) else [])
+                raise
             self._commit(manifest)
             return manifest
 
