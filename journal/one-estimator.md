@@ -63,6 +63,9 @@ Cells are the secondary risk differences' error and width over a pooled analysis
 
 The pooled analysis covers 95 and 93% there. Other changes of this release redrew the noise between the last two columns.
 
+**Patients whose outcome is never recorded.** A further outcome now has the main one's bound for them, if it has a shared model of blanks. Where a quarter of the patients never had a value, the main outcome's bound applied in 35 of 40 studies of 1,500 to 8,000 rows.
+The secondary one's applied in none, since the shared slope stopped short of a chance of 2%. With a site's own multiple of the shared predictor, as the main models have, it applied in 39.
+
 ## Wrong guesses
 
 - **That products could be offered only among the columns that passed the screen.** A covariate that acts only in a product never passes. A continuous outcome was then 1.8 times as wide as in the main role. Products of the 12 leading covariates are now screened too.

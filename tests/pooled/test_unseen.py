@@ -64,6 +64,15 @@ def test_patients_whose_outcome_is_never_recorded_could_have_any_effect():
     assert any("whose outcome an arm never records" in warning for warning in estimate.warnings)
 
 
+def test_so_could_those_whose_secondary_outcome_is_never_recorded():
+    rng, columns = cohort(3)
+    bleed = np.where(columns["frail"], np.nan, rng.random(ROWS) < 0.2)
+    estimate = run(columns | {"bleed": bleed}, secondary_outcomes=["bleed"])
+    effect = estimate.secondary_outcomes["bleed"].effect
+    assert effect.low < -0.15 and effect.high > 0.15 and width(estimate.effect) < 0.05
+    assert any("an arm never records 'bleed'" in warning for warning in estimate.warnings)
+
+
 @pytest.mark.parametrize("horizon", [5, 365])
 def test_the_restricted_mean_counts_each_day_of_an_early_event(horizon):
     rng, columns = cohort(4)

@@ -31,6 +31,7 @@ from fedeffect.messages.proximal.moments import Moments
 from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import are_many_rows, is_well_predicted
 from fedeffect.messages.score.odds import may_be_uneven
+from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.planning.barred_subgroups import barred
 from fedeffect.planning.groups import groups_of
 from fedeffect.planning.proxies import network_moments, with_subgroup_moments
@@ -169,7 +170,7 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     rows = [sum(each.rows) for each in plan.populations]
     if header.groups and min(*rows, *(rows[0] * each.recorded for each in plan.outcomes)) < _SURELY_COUNTED:
         return Step("census", with_header(step.request, replace(header, groups=())), memo=step.memo)
-    plan = replace(plan, has_many_sites=len(memory.sizes) > _MANY_SITES)
+    plan = replace(_with_blanks(plan, memory.other_models), has_many_sites=len(memory.sizes) > _MANY_SITES)
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
     models = memory.with_earlier_models(memory.models.message())
@@ -181,6 +182,14 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     if header.question.proxies and header.question.subgroups:
         return Step("census", replace(header, bridging=True).request(models), memo=to_message(memory, _MEMO))
     return _scoring(header.request(models), memory)
+
+
+def _with_blanks(plan: ScorePlan, models: FurtherModels | None) -> ScorePlan:
+    blank = {1 + each.place for each in (models.regressions if models else ()) if each.label == "missing"}
+    outcomes = (
+        replace(each, has_blanks=True) if at in blank else each for at, each in enumerate(plan.outcomes)
+    )
+    return replace(plan, outcomes=tuple(outcomes))
 
 
 def _with_unnamed_values(header: Header) -> Header | None:

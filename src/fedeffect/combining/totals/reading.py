@@ -186,8 +186,11 @@ class Reading:
 
     @cached_property
     def never_recorded(self) -> Floats:
-        """For each arm, the rows of a kind whose outcome it never records."""
-        counted = self.totals.part("unrecorded")
+        """For each arm, the rows of a kind whose main outcome it never records."""
+        return self.never_recorded_of(0)
+
+    def never_recorded_of(self, outcome: int) -> Floats:
+        counted = self.totals.part(f"unrecorded 0.{outcome}" if outcome else "unrecorded")
         if counted is None:
             return np.zeros(2)
         unlikely = counted.values[sealed.UNLIKELY]
@@ -313,7 +316,7 @@ class Reading:
             "att": off_support[0],
             "overlap": 0.0,
         }
-        unrecorded = 0.0 if measure.outcome else float(self.never_recorded.max())
+        unrecorded = float(self.never_recorded_of(measure.outcome).max())
         stands_for = whom.rows[1] if whom.estimand == "att" else whom.rows[0] + whom.rows[1]
         planned = math.fsum(self.totals.plan.populations[0].rows)
         share = (needed[whom.estimand] + unrecorded) / (stands_for * (self.rows[0] + self.rows[1]) / planned)

@@ -13,6 +13,7 @@ from fedeffect.combining.totals.network import Network
 from fedeffect.exact.maths import total
 from fedeffect.messages.pooled import WEAK_PROXIES
 from fedeffect.study.model import Question
+from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.spelling import some_of
 
@@ -44,6 +45,7 @@ def warnings(
     yield from _unassigned(network)
     yield from _cut(network)
     yield from _trimmed(network)
+    yield from _never_recorded(network)
     yield from _disagreement(network, sites)
     yield from _lacking(network)
     yield from _by_subgroups(network)
@@ -86,6 +88,16 @@ def _trimmed(network: Network) -> Iterator[str]:
         yield (
             "Hazard ratios and rate ratios rest on the weights alone. They leave "
             f"out up to {share:.0%} of the population, among patients who are very likely to be in one arm."
+        )
+
+
+def _never_recorded(network: Network) -> Iterator[str]:
+    """The main outcome has a check for it."""
+    others = enumerate(other_outcomes(network.request.question), 1)
+    if names := [other.text for at, other in others if network.everyone.never_recorded_of(at).any()]:
+        yield (
+            f"For some kind of patient, an arm never records {names_of(names)}. Its interval allows for any "
+            "effect in such patients."
         )
 
 

@@ -119,6 +119,8 @@ class OutcomePlan(Struct, frozen=True):
     """For survival: its events for each horizon at risk."""
     further_loss: Annotated[float, Meta(ge=0, le=MOST_LOSS)] = 0.0
     """About how much more hazard of censoring it has than the main outcome, over the horizon."""
+    has_blanks: bool | UnsetType = UNSET
+    """For a further outcome: whether enough rows lack a value for a shared model of that."""
     patient_scale: Scales | UnsetType = UNSET
     """For a further outcome that is timed: as the plan's is for the main one."""
 

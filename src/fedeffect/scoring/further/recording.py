@@ -1,7 +1,7 @@
 """A site's models of who lacks a further outcome: by a blank, by having had it before, or by censoring.
 
-Each is the network's regression, with the site's own level and slopes in either arm. The slopes are drawn
-towards the network's, so a small site is adjusted as well as a large one, and an unusual one still can be.
+Each is the network's regression, with the site's own level, slopes and multiple of it in either arm. Those
+are drawn towards the network's, so a small site is adjusted as a large one is, and an unusual one can differ.
 """
 
 from collections.abc import Iterator
@@ -17,6 +17,7 @@ from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
 from fedeffect.messages.learner.further import Label
+from fedeffect.messages.learner.linear import Features
 from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns
@@ -28,6 +29,8 @@ from fedeffect.support.caching import cached_property
 _PAGE_ROWS = 1 << 16
 _FEW_BLANK, _FEW_EXCLUDED = 0.005, 0.01  # of the rows: too few to bias an estimate
 _INTERCEPT_PRECISION, _SLOPE_PRECISION = 0.1, 10.0
+_MULTIPLE_PRECISION = 2.0
+"""Of a site's slope on half the shared predictor, which is all of it that a column has room for."""
 _LEAST_CHANCE = 1e-6
 _MOST_SHIFT = 3.0  # in the log odds of treatment
 
@@ -132,24 +135,26 @@ class Recorded:
         else:
             labels = _marked(other.excluded, rows)
         link = "log" if label == "censored" else "logistic"
-        precisions = np.append(_INTERCEPT_PRECISION, np.full(len(self._columns.scales) - 1, _SLOPE_PRECISION))
-        for offsets, (own, sample, columns) in zip(
+        basis = self._basis
+        precisions = floats(
+            [_INTERCEPT_PRECISION, *[_SLOPE_PRECISION] * (len(basis) - 1), _MULTIPLE_PRECISION]
+        )
+        for offsets, (own, sample, features) in zip(
             self.shared.by_arm(label, *places), self._arms, strict=True
         ):
             regression = Regression(labels[own], worth[own], link, precisions)
-            sample = replace(sample, exposure=exposure[own])
+            sample, columns = (
+                replace(sample, exposure=exposure[own]),
+                OwnColumns.of(features, basis, offsets[own] / 2),
+            )
             yield newton(sample, regression, columns, offsets[own]).effects if len(own) else 0 * precisions
 
     @cached_property
-    def _arms(self) -> list[tuple[Places, Sample, OwnColumns]]:
+    def _arms(self) -> list[tuple[Places, Sample, Features]]:
         """Each arm's rows."""
-        sample, columns = self._sample, self._columns
+        sample = self._sample
         return [
-            (
-                own,
-                sample.with_codes(sample.codes[-1:, own]),
-                replace(columns, features=columns.features.take(own, axis=1)),
-            )
+            (own, sample.with_codes(sample.codes[-1:, own]), self._features.take(own, axis=1))
             for own in map(np.flatnonzero, (~self.rows.treated, self.rows.treated))
         ]
 
@@ -157,17 +162,22 @@ class Recorded:
         return self._predictors((label, (place,))) if (label, (place,)) in self.recording.effects else None
 
     def _predictors(self, model: _Model) -> Floats:
-        return self.shared.by_arm(model[0], *model[1]) + self._columns.predict(self.recording.effects[model])
+        effects, shared = self.recording.effects[model], self.shared.by_arm(model[0], *model[1])
+        own = OwnColumns(self._features, self._basis.scales).predict(effects[:, :-1])
+        return own + shared * (1 + effects[:, -1:] / 2)
 
     @cached_property
     def _sample(self) -> Sample:
         return Sample.of_block(self.rows)
 
+    @property
+    def _basis(self) -> Basis:
+        assert self.recording.basis is not None
+        return self.recording.basis
+
     @cached_property
-    def _columns(self) -> OwnColumns:
-        basis = self.recording.basis
-        assert basis is not None
-        return OwnColumns.of(self._sample.features(basis), basis, np.zeros(self._sample.rows))
+    def _features(self) -> Features:
+        return self._sample.features(self._basis)
 
 
 def _marked(places: Places, rows: int) -> Floats:

@@ -14,6 +14,7 @@ from fedeffect.scoring.further.hazard_sums import HazardSums
 from fedeffect.scoring.further.levels import HazardModel, MeanModel
 from fedeffect.scoring.further.recording import Recorded, Recording
 from fedeffect.scoring.totals.censoring import Censoring, log_hazards, with_own_index
+from fedeffect.scoring.totals.checks import unrecorded_sums
 from fedeffect.scoring.totals.imputation import Imputation, needed_weights
 from fedeffect.scoring.totals.measures import (
     Modelled,
@@ -151,7 +152,8 @@ class _Outcome:
         """All but those of its hazards."""
         measure, known = self._measure, self._known
         scored = self._scored(model, rows.weights)
-        sums = modelled_means(measure, rows.only(self._population), scored)
+        population = rows.only(self._population)
+        sums = modelled_means(measure, population, scored)
         moves = self._rows.fitted.refinement * scored.recorded * scored.residual
         sums["evidence"] = evidence_sums(measure, rows, moves[None])
         sums["patients"] = rows.patients(rows.inside & known)
@@ -159,6 +161,8 @@ class _Outcome:
             sums["absent"] = crude_sum(measure.plan, rows, ~known)
         if measure.what.kind == "binary":
             sums["events"] = crude_sum(measure.plan, rows, known & (self._values != 0))
+        if measure.what.has_blanks:
+            sums["unrecorded"] = unrecorded_sums(measure, population, known, self.chances)
         if measure.borrows_course:
             sums |= tilt_sums(measure, rows.only(known), scored)
         return sums

@@ -6,7 +6,7 @@ from fedeffect.cohort.rows import Block, Ending
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.row_sums import Whole, masked_sums, rounded
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
 from fedeffect.messages.score.sealed import BINS
 from fedeffect.scoring.totals.measures import Modelled, counted
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
@@ -51,12 +51,14 @@ def in_tails(plan: ScorePlan, propensity: Floats) -> Mask:
     return np.array([1 - propensity, propensity]) < sealed.tail_chances(plan)[..., None]
 
 
-def unrecorded_sums(plan: ScorePlan, block: Block, rows: WeightedRows, chances: Floats | None) -> Whole:
+def unrecorded_sums(measure: Measure, rows: WeightedRows, known: Mask, chances: Floats | None) -> Whole:
     """`chances` are each row's, in either arm, of having its outcome recorded."""
     if chances is None:
         return np.zeros(4, np.int64)
-    unlikely = chances < sealed.TAILS[0] * plan.outcomes[0].recorded
-    return masked_sums(np.array([unlikely, unlikely & rows.arms & block.known]), counted(plan, rows)).ravel()
+    unlikely = chances < sealed.TAILS[0] * measure.what.recorded
+    return masked_sums(
+        np.array([unlikely, unlikely & rows.arms & known]), counted(measure.plan, rows)
+    ).ravel()
 
 
 def _trimmed(plan: ScorePlan, rows: WeightedRows) -> Floats:
