@@ -108,6 +108,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [budget-disguises](budget-disguises.md) | Which disguised campaigns did the budget miss, and which still pass it? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
+| [hospital-stays](hospital-stays.md) | How are transfers, discharge and readmission read from OMOP tables? |
 | [dictionary](dictionary.md) | How is a column's meaning declared, and not guessed? |
 | [declarations](declarations.md) | Who says which reading of a table is right, and what does a result say until then? |
 | [decision-log](decision-log.md) | How do a hospital's decisions hold through standbys, old disks and restores? |

@@ -1071,3 +1071,4 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [thousands-points-read-as-decimals](thousands-points-read-as-decimals.md) | `thousands_points_read_as_decimals` (W80) |
 | [second-census-lost-the-models](second-census-lost-the-models.md) | A Census that was repeated at every site lost the models |
 | [eased-check-of-what-sums-tell](eased-check-of-what-sums-tell.md) | The check of what the sums tell had stopped drawing noise |
+| [console-runs-another-study](console-runs-another-study.md) | The console ran, or named, a study other than the one asked |
