@@ -20,7 +20,10 @@ Just dropping the rule is not safe. These are 12 draws of the outside OMOP world
 
 I had expected the bias to come from fitting on fewer patients. That would give 8% more of it at 15% late, which is far too little.
 A site that was fitted has its own chance imbalances in the score, and that offsets most of the lasso's shrinkage. A late site has none of that.
-With the shared fit as its prior, each of its patients has about the leverage that she would have had in the shared fit, so the chosen row has no constant to tune.
+With the shared fit as its prior, each of its patients has about the leverage that she would have had in the shared fit.
+
+That still overshot at 15%, since the prior takes flags to be unrelated and most repeat a parent or another window. So its information is now multiplied by twice the fitted sites' share of the whole.
+On 16 draws, after the other changes of this release, that gave +0.04 and +0.08 in place of -0.06 and +0.13. Three times the share gave +0.10 and +0.12, and no steps +0.30 and +0.74.
 
 At first a code that the network had never seen needed a z of 3.5. Where a late site with 43% of the patients had 200 codes of its own, each with a z near 2, the estimate was 0.052 for a true 0, and 0.016 with the whole plan. With the same penalty for every flag it is 0.014.
 

@@ -97,11 +97,12 @@ def one_draw(name, shares, on_treatment, seed):
 @click.command(help=__doc__)
 @click.argument("world")
 @click.option("--draws", default=12)
+@click.option("--first", default=0, help="The first seed.")
 @click.option("--share", "shares", type=float, multiple=True, default=[0.15, 0.45])
 @click.option("--on-treatment", is_flag=True)
-def main(world, draws, shares, on_treatment):
+def main(world, draws, first, shares, on_treatment):
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        found = pool.map(partial(one_draw, world, shares, on_treatment), range(draws))
+        found = pool.map(partial(one_draw, world, shares, on_treatment), range(first, first + draws))
         lines = pd.DataFrame([line for each in found for line in each])
     by_draw = lines.groupby(["late", "seed", "misfits"]).mean().reset_index()
     table = by_draw.drop(columns=["seed", "misfits"]).groupby("late").mean()

@@ -9,6 +9,7 @@ from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.request import header_of
 from fedeffect.study.parse import parse_study
+from tests.estimation.pipeline.wards import EXACT
 from tests.omop import records as cdm
 from tests.sparse.test_studies import CODES, STUDY, hospital
 
@@ -32,7 +33,7 @@ def test_a_late_site_adjusts_for_codes_that_sway_treatment_only_there(tmp_path, 
     for site, database in databases.items():
         (tmp_path / site).mkdir()
         tables[site] = cdm.compiled(database, tmp_path / site, STUDY)
-    done = run_study(parse_study(STUDY).question(), tables, late=["late"])
+    done = run_study(parse_study(STUDY).question(), tables, late=["late"], **EXACT)
     assert header_of(done.request).fitted_by == ("site0", "site1")
     assert abs(done.estimate.effect.estimate) < 2 * done.estimate.standard_error
     totals = totals_of(done.request, done.summaries, done.opening)
@@ -40,13 +41,17 @@ def test_a_late_site_adjusts_for_codes_that_sway_treatment_only_there(tmp_path, 
 
 
 def test_with_half_of_the_patients_late_the_figures_are_those_of_the_whole_plan(tmp_path):
-    """Without its own steps they moved by 0.8 standard errors, on average over the eight outcomes."""
-    draw = drawn("outside", 0, False, tmp_path)
+    """Without its own steps they moved by 0.5 standard errors, on average over the eight outcomes.
 
-    def effects(late):
-        estimate = run_study(draw.question, draw.cohorts, late=late).estimate
+    There is no noise, whose two draws would move them by a fifth of one.
+    """
+
+    def effects(draw, late):
+        estimate = run_study(draw.question, draw.cohorts, late=late, **EXACT).estimate
         return [estimate.effect, *(each.effect for each in estimate.secondary_outcomes.values())]
 
-    pairs = zip(effects(["university"]), effects([]), strict=True)
-    moves = [3.92 * (late.estimate - whole.estimate) / (whole.high - whole.low) for late, whole in pairs]
+    moves = []
+    for draw in (drawn("outside", seed, False, tmp_path) for seed in range(2)):
+        for late, whole in zip(effects(draw, ["university"]), effects(draw, []), strict=True):
+            moves.append(3.92 * (late.estimate - whole.estimate) / (whole.high - whole.low))
     assert abs(np.mean(moves)) < 0.25

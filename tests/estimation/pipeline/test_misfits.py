@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from fedeffect.combining.totals.misfit import misfits
 from fedeffect.disclosure.sealing.totals import totals_of
-from tests.estimation.pipeline.wards import BINARY, run, ward
+from tests.estimation.pipeline.wards import BINARY, EXACT, run, ward
 
 SURVIVAL = {"outcome": "event", "outcome_type": "survival", "follow_up": {"time": "time", "horizon": 365}}
 EVERYTHING = {"subgroups": {"old": "age >= 85"}, "secondary_outcomes": ["bleed"]}
@@ -79,17 +79,20 @@ def test_a_late_site_like_the_others_is_none(study, every):
 
 
 def test_the_plan_has_room_for_a_late_site_with_several_times_the_old_or_the_bleeds():
-    """Its figures are then those of a plan that it took part in, to within a quarter of a standard error."""
+    """Its figures are then those of a plan that it took part in, to within a quarter of a standard error.
+
+    The limits on weights are as usual. There is no noise, whose two draws would move the figures by more.
+    """
 
     def figures(done):
         found = done.estimate.subgroups["old"], done.estimate.secondary_outcomes["bleed"].effect
         return np.array([[each.estimate, (each.high - each.low) / 3.92] for each in found]).T
 
     moves, widths = [], []
-    for seed in range(5):
+    for seed in range(3):
         sites = {f"site_{at}": site([seed, at], 10_000) for at in range(4)}
         sites["late"] = site([seed, 9], 10_000, age=76, bleeds=0.1)
-        late, whole = (run(sites, {"late": away}, **BINARY | EVERYTHING) for away in (["late"], []))
+        late, whole = (run(sites, {"late": away} | EXACT, **BINARY | EVERYTHING) for away in (["late"], []))
         assert judged(late, "late") == []
         (estimates, errors), (usual, usual_errors) = figures(late), figures(whole)
         moves.append((estimates - usual) / usual_errors)

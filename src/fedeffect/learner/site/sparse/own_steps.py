@@ -33,6 +33,7 @@ from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 _LEAST_PATIENTS, _MOST_CELLS = 11, 1 << 15  # of the cells that the site adds to the network's
 _ROWS_EACH = 16  # for each flag that it adds to the model, at least
 _SURE = 3.5  # a z score
+_REPEATS = 2.0
 _LEAST_PRECISION = 4.0  # of the prior on a flag that the network has not seen
 _NEWTON_STEPS, _CONJUGATE_STEPS = 2, 6
 _ONE = 2.0**20  # values are rounded to one part in this, so that their sums are exact
@@ -81,7 +82,9 @@ def _steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: P
     strengths = np.square(gradient) / (curvature + 1) * (np.abs(gradient) > penalty)
     strongest = np.argsort(-strengths * ~is_selected, kind="stable")[: page.rows // _ROWS_EACH]
     is_selected[strongest[strengths[strongest] > 0]] = True
-    precisions = model.information * shares * (1 - shares) + _LEAST_PRECISION
+    # The prior takes flags to be unrelated, though most repeat another. That matters most at a small site.
+    repeats = _REPEATS * model.information / (model.information + total(weights))
+    precisions = repeats * model.information * shares * (1 - shares) + _LEAST_PRECISION
 
     steps = np.zeros(histories.width)
     for _ in range(_NEWTON_STEPS):
