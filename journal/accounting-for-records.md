@@ -41,6 +41,7 @@ Codes for unknown and filler dates are found by `dictionary/fillers.py`, and oth
 - Every outcome in the 60 days after death was first a loss. That refused a sound test whose records simply go on after death. As for late deaths, they must bunch.
 - The shortfall of mapped records was first reduced by three standard deviations before it was weighed. A generated case then lost 7% of its records in silence. With the estimate itself it still passed, since late patients' records were denser.
   So an excess of unmapped records that could hide 5% of an outcome always warns.
+- Doubts that only warn first did so from 10%, and those that sound tables often have were silent until they stopped a site. A generated case lost 10% of its positive tests with no word, having passed before by the luck of a threshold's noise. They now warn from the harmless share, or from 4%.
 - Any second lookback in another unit first settled that unit. But if it is only a covariate, the cohort's criterion still skips those patients. It must now have the same roles.
 - A site's scale was first taken to be normal. Creatinine in µmol/L then seemed to reach a threshold of 1, and of two sites the sound one was blamed.
 

@@ -167,6 +167,11 @@ def test_a_hospital_may_accept_a_fault_which_is_then_only_counted(tmp_path, reas
     assert not causes_of(table) and {each.reason for each in table.provenance.doubts} == {reason}
 
 
+def test_a_loss_that_is_too_common_in_sound_tables_to_refuse_still_warns(tmp_path):
+    table = compiled(tmp_path, (spoilt.change(spoilt.DRUGS, end=spoilt.NEVER, days_supply=float("nan")), 0.3))
+    assert causes_of(table) == {"unended records"} and vetted(table).kinds["bleed"] == "number"
+
+
 def test_a_hospital_cannot_accept_what_only_the_analyst_knows():
     with pytest.raises(ValueError, match="Unknown fault 'other units'"):
         Source(path="cdm", accept=("other units",))

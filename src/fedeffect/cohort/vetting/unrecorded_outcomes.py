@@ -91,12 +91,21 @@ def relevant_doubts(question: Question, doubts: Collection[Doubt]) -> Iterator[D
 def _is_enough(
     patients: int | None, doubt: Doubt, stated: Provenance, limits: Limits, use: str, least: int = 0
 ) -> bool:
-    about = use, doubt.reason, stated.set_hashes.get(doubt.concept_set or ""), doubt.column, doubt.unless
+    about = (
+        use,
+        doubt.reason,
+        stated.set_hashes.get(doubt.concept_set or ""),
+        doubt.column,
+        doubt.unless,
+        doubt.only_warns,
+    )
     return patients is None or is_enough(patients, limits, *about, least=least)
 
 
 def stops(header: Header, doubt: Doubt) -> bool:
     """Whether such a doubt leaves the site out, of the study or of an outcome. If not, results warn."""
+    if doubt.only_warns:
+        return False
     if doubt.reason == "absent tables":
         return doubt.domain in header.homes.get(doubt.concept_set or "", ())
     when = REASONS[doubt.reason].stops

@@ -9,6 +9,7 @@ from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
@@ -33,6 +34,8 @@ _COUNTED_AS = {
     "unclosed visits": "unended records",
     _READ_ELSEWHERE: "other units",
 }
+_OFTEN_SOUND = ("unended records", "blank ends", "blank values")
+"""Sound tables have many of these, so a site may have more than a harmless share. Results then warn."""
 _ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
 _MANY_ROUGH = 0.25  # of a set's dates, where chance gives under a tenth
 ARMS = "(SELECT DISTINCT person, treated FROM starts WHERE treated IS NOT NULL)"
@@ -264,20 +267,24 @@ def weigh(
     struck = set_patients(engine, design)
     alike: dict[Hashable, list[Doubt]] = {}
     for each in counted:
-        share = each.share or REASONS[each.reason].most or _harmless(design, each.concept_set, struck)
+        harmless = _harmless(design, each.concept_set, struck)
+        share = each.share or REASONS[each.reason].most or harmless
         concept, patients = each.example or (0, 0)
-        alike.setdefault((each.reason, each.concept_set, each.column, each.unless), []).append(
-            Doubt(
-                reason=each.reason,
-                concept_set=each.concept_set,
-                patients=int(each.patients),
-                tolerated=None if each.reason in accepted else int(share * each.among),
-                column=each.column,
-                unless=each.unless,
-                example=(names[concept], patients) if names.get(concept) else None,
-            )
+        doubt = Doubt(
+            reason=each.reason,
+            concept_set=each.concept_set,
+            patients=int(each.patients),
+            tolerated=None if each.reason in accepted else int(share * each.among),
+            column=each.column,
+            unless=each.unless,
+            example=(names[concept], patients) if names.get(concept) else None,
         )
-    for doubts in alike.values():
+        kind = each.reason, each.concept_set, each.column, each.unless
+        alike.setdefault(kind, []).append(doubt)
+        if each.reason in _OFTEN_SOUND and each.reason not in accepted and harmless < share:
+            milder = replace(doubt, tolerated=int(harmless * each.among), only_warns=True)
+            alike.setdefault((kind, milder.only_warns), []).extend([milder] * milder.could_matter)
+    for doubts in filter(None, alike.values()):
         by_size = sorted(doubts, key=lambda each: (each.patients or 0, each.could_matter))
         yield from dict.fromkeys([by_size[-1], *[each for each in by_size if each.could_matter][-1:]])
     for name, domain in resolved.unfilled.items():

@@ -66,6 +66,8 @@ class Doubt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     patients: int | None  # None if it is everyone's, whatever their records
     tolerated: int | None
     """The most patients that could not move the answer. None if the hospital has accepted it."""
+    only_warns: bool = False
+    """Whether a site stays in with this many, though its reason would leave it out with more."""
     column: str | None = None  # the only one that it bears on
     unless: tuple[str, ...] = ()
     """Other columns that read these records. There is no doubt if the study uses them as it does `column`."""

@@ -41,7 +41,7 @@ REASONS: dict[str, Reason] = {
     ),
     "blank results": Reason("many of its records have no value_as_concept_id", 0.25),
     "results that may be lost": Reason(
-        "many patients have only tests with no value_as_concept_id", 0.1, stops="never"
+        "many patients have only tests with no value_as_concept_id", stops="never"
     ),
     "blank values": Reason(
         "many patients have only records with no value_as_number", 0.25, stops="if it selects"
@@ -62,7 +62,7 @@ REASONS: dict[str, Reason] = {
     ),
     "unlisted results": Reason(
         "many patients have only records with results that it does not list",
-        0.1,
+        None,
         "Add any that should count to the set's `results`, and the rest to its `ignored_results`",
         "never",
     ),
@@ -93,11 +93,11 @@ REASONS: dict[str, Reason] = {
     "unplaced concepts": Reason(
         "many records in its tables have a concept that is not standard and maps to none, or that "
         "concept_ancestor lacks",
-        0.1,
+        0.04,
         stops="never",
     ),
     "unmapped records": Reason(
-        "in some months many more records than usual have no standard concept", 0.05, stops="never"
+        "in some months many more records than usual have no standard concept", 0.04, stops="never"
     ),
     "unmapped periods": Reason(
         "in some months many more records than usual have no standard concept, and its own dwindle then",
