@@ -38,7 +38,7 @@ The store is one Parquet file for each part. A store in the order of patients ca
 
 - A stray OMOP file is judged by what it adds to each concept. So a backup whose records have since been corrected is now asked about, where 0.6.0 let it be. It has the rows of a part that the table lacks.
 - Two runs of a flat folder that repeat most rows are asked about, whatever their events. 0.6.0 read them if their events differed, which let a second export through (W68). A next quarter with the same values in nearly every column has those very rows, and needs `accept` once (R23).
-- An old export whose records all differ (W65), and a first file that was cut at the end of a row (W30), show in no byte. The manifest prints each file's rows, and `--rows` compares them with the job's own count. With neither, the hospital's word stands.
+- An old export whose records all differ (W65), and a first file that was cut at the end of a row (W30), show in no byte. The manifest prints each file's rows, and `--rows` compares them with the job's own count. With neither, the hospital's word stands, so both keep their expected failures, as R23 does.
 - Rows of zeros at the end of a SAS or Stata file still mean an unfinished copy, unless every column is a flag (R10).
 
 **The cost.** A site of 200,000 patients and 63M events, in 237 MB of Parquet, loaded in 8.8 core-seconds with 365 MiB, and its store took 226 MB. Release 0.6.0 read such files in place, so that is all added to `run` and to each refresh. Verifying the whole store takes 0.06 s.
@@ -53,7 +53,6 @@ Half of the time goes on writing Parquet. Of eight settings for that, Arrow's de
 | `tests/omop/test_refresh.py`, `test_truncation.py`, `test_a_partition_that_is_being_written_is_waited_for`, and the eleven tests of half-loaded schemas in `tests/omop/test_postgres.py` | `test_any_change_waits_for_a_refresh_and_for_nothing_else`, its twin for a schema, `test_an_export_that_is_under_way_is_never_read`, `test_a_lone_file_is_whole_if_it_was_renamed_and_not_if_it_is_being_written` |
 | The four tests of watching a query | `test_no_batch_of_a_reload_is_registered_or_studied` |
 | `test_extracts_of_a_schema_give_the_same_cohorts` | None is needed: extracts now come from the store, whatever the source |
-| The expected failures of W30 and W65 | The two tests of the job's count |
-| `test_like_rows_with_events_of_their_own_are_no_second_export`, and the expected failures of W68 and R23 | `test_runs_that_repeat_most_rows_are_read_once_the_hospital_says_so` |
+| `test_like_rows_with_events_of_their_own_are_no_second_export`, and the expected failure of W68 | `test_runs_that_repeat_most_rows_are_read_once_the_hospital_says_so` |
 
 Tests that replace a running site's tables gained the command. Two had their data changed with the rule. `test_records_that_the_table_has_stop_nothing` no longer has corrected records, and in `test_a_year_of_monthly_rows_of_the_same_patients_is_read` a measurement now differs from month to month.
