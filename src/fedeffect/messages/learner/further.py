@@ -36,7 +36,7 @@ Label = Literal["outcome", "missing", "excluded", "censored"]
 SIGN, PROPENSITY, PROGNOSIS, FIRST_TERM = range(4)
 """The places of the factors: the arm as -1 or 1, the main models' two scores, their terms, and then steps
 in the leading numbers."""
-Column = tuple[Annotated[int, Meta(ge=0)], ...]
+Column = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=3)]
 """A product of factors, by their places in rising order."""
 FACTOR_RANGE = 4.0
 """A score or a product is held within so many standard deviations."""

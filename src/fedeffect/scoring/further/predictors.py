@@ -1,9 +1,11 @@
 """The columns of further outcomes' regressions, and what those regressions say of some rows."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.exact.features import FULL_SCALE
@@ -58,8 +60,9 @@ class Design:
         features, scales = factors.features[firsts], factors.scales[firsts]
         for at, its in enumerate(places):
             if len(its) > 1:
-                values = factors.features[its] * (factors.scales[its, None] / FULL_SCALE)
-                features[at], scales[at] = _in_a_byte(np.multiply.reduce(values)), FACTOR_RANGE
+                unit = math.prod((factors.scales[its] / FULL_SCALE).tolist())
+                product = np.multiply.reduce(factors.features[its], dtype=np.int32)
+                features[at], scales[at] = _in_a_byte(product, unit), FACTOR_RANGE
         return OwnColumns(features, scales)
 
     @cached_property
@@ -80,8 +83,9 @@ def _is_signed(columns: Sequence[Column]) -> list[bool]:
     return [SIGN in column for column in columns]
 
 
-def _in_a_byte(values: Floats) -> Features:
-    return np.rint(values.clip(-FACTOR_RANGE, FACTOR_RANGE) * (FULL_SCALE / FACTOR_RANGE)).astype(np.int8)
+def _in_a_byte(values: Floats | NDArray[np.int32], unit: float = 1.0) -> Features:
+    steps = np.multiply(values, unit * FULL_SCALE / FACTOR_RANGE, dtype=np.float32)
+    return np.rint(steps.clip(-FULL_SCALE, FULL_SCALE, out=steps), out=steps).astype(np.int8)
 
 
 @dataclass(frozen=True)

@@ -11,8 +11,6 @@ from fedeffect.messages.score.plan import FINE_EDGES
 from fedeffect.scoring.totals.loss import middles, running, surviving
 from fedeffect.scoring.totals.measures import WIDTHS, last_interval
 
-EVERY_EDGE = np.arange(len(FINE_EDGES))
-
 
 @dataclass(frozen=True)
 class Prospects:
@@ -21,7 +19,7 @@ class Prospects:
     event: Floats
     competing: Floats
     scale: Floats
-    knots: Places = field(default_factory=lambda: EVERY_EDGE)
+    knots: Places = field(default_factory=lambda: np.arange(len(FINE_EDGES)))
     """The places of the fine edges between which its intervals run."""
 
     def take(self, rows: Places | slice) -> "Prospects":
@@ -45,10 +43,13 @@ class Prospects:
             ahead[at] = risks[0] + staying[0] * ahead[at + 1]
         return ahead
 
-    def events(self) -> Floats:
-        """(intervals, rows): the chance of the event in each, if nobody were censored."""
+    def stakes(self) -> Floats:
+        """(fine intervals, rows): the slope of the risk by the horizon on the log hazard in each."""
         risks, staying = self._in_intervals(slice(None))
-        return risks * running(np.multiply, staying) / staying
+        stakes = risks * running(np.multiply, staying) / staying * (1 - middles(self.ahead()))
+        holding = np.arange(len(stakes)).repeat(np.diff(self.knots))
+        shares = (np.diff(self.scale) + 1e-12) / (np.diff(self.scale[self.knots])[holding] + 1e-12)
+        return floats(stakes[holding] * shares[:, None])
 
     def expected(self, lived: Floats) -> Floats:
         """Each row's events, in so much time at risk."""

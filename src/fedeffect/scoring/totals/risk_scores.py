@@ -11,7 +11,7 @@ journal/one-score-for-timed-outcomes.md has the trials.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -25,12 +25,12 @@ from fedeffect.scoring.totals.imputation import Imputation
 from fedeffect.scoring.totals.intervals import MOST_RAISED
 from fedeffect.scoring.totals.loss import Loss, accrued, middles, surviving
 from fedeffect.scoring.totals.measures import Modelled, last_interval
-from fedeffect.scoring.totals.prospects import EVERY_EDGE, Prospects
+from fedeffect.scoring.totals.prospects import Prospects
 from fedeffect.study.conditions import Mask
 
 _EVENTS_TO_RAISE = 10.0
 """For every so many events, a site's level is its own enough to be carried through once more unseen time."""
-_CARRYING_ROWS = 2048
+_CARRYING_ROWS = 1024
 """Of an arm, for each of many further outcomes. A `_Carrying` reads what is expected, so needs no events."""
 _LEAST_ACCRUED = 0.02
 _LATEST = 2.0  # the most lateness, so that no trend is carried far beyond the events that show it
@@ -49,6 +49,12 @@ class Timed:
     indices: Floats
     """(indices, arms, rows): what the model of censoring reads. The first is its own log hazard."""
     prospects: tuple[Prospects, ...]  # in each arm
+
+    def reach(self, rows: Places) -> float:
+        """The time past which none of these rows could have been seen."""
+        lived = self.followed.lived[rows] * self.known[rows]
+        is_cut_short = len(rows) and self.followed.ending[rows[lived.argmax()]] == Ending.CENSORED
+        return float(lived.max()) if is_cut_short else 1.0
 
     def traits(self, arm: int, rows: Places) -> Floats:
         """The log hazards of censoring and of the event."""
@@ -81,13 +87,12 @@ class _Carrying:
     ) -> "_Carrying":
         in_arm = np.flatnonzero(timed.treated == bool(arm))
         rows = in_arm[:most_rows]
-        weights, prospects = timed.weights[rows], replace(timed.prospects[arm].take(rows), knots=EVERY_EDGE)
+        weights, prospects = timed.weights[rows], timed.prospects[arm].take(rows)
         lived = timed.followed.lived[rows] * timed.known[rows]
         ratios = loss.hazard.ratios_at(timed.indices[:, arm].take(rows, axis=1), EDGE_CELLS)
         stood_for = np.minimum(_limits(weights, room) * surviving(accrued(loss.hazard, ratios)), 1.0)
-        is_cut_short = len(rows) and timed.followed.ending[rows[lived.argmax()]] == Ending.CENSORED
-        reached = CONTINUOUS.shares(np.array([lived.max() if is_cut_short else 1.0]))
-        at_stake = prospects.events() * (1 - middles(prospects.ahead()))
+        reached = CONTINUOUS.shares(np.array([timed.reach(in_arm)]))
+        at_stake = prospects.stakes()
         at_stake *= 1 - np.minimum(middles(stood_for, loss.after), reached)
         unseen = total(at_stake, 0)
         by_interval = CONTINUOUS.shares(lived) * prospects.event * np.diff(prospects.scale)[:, None]
