@@ -95,8 +95,9 @@ def test_the_index_lists_every_page():
 
 
 def test_every_expected_failure_is_a_known_issue(expected_failures):
-    """Each row of that page names its tests in a comment."""
-    named = re.findall(r"test_\w+", (ROOT / "docs/known-issues.md").read_text())
+    """Or a limit. Each names its tests in a comment."""
+    pages = (ROOT / f"docs/{page}.md" for page in ("known-issues", "methods", "threat-model"))
+    named = [name for page in pages for name in re.findall(r"test_\w+", page.read_text())]
     assert expected_failures - {*named} == set()
 
 

@@ -12,7 +12,9 @@ pytest.importorskip("doubleml", reason="The benchmark needs the bench extra.")
 from benchmarks.accuracy import peers, product, trial
 from benchmarks.accuracy.__main__ import main
 from benchmarks.accuracy.draws import Job, Store, run, share, within_memory
+from benchmarks.accuracy.plasmode import comparison as plasmode
 from benchmarks.accuracy.records import Fit, Peers, Product
+from tests.machine import PUBLIC_DATA, needs_public_data
 
 
 def test_shards_make_up_a_run_that_then_only_reports(tmp_path):
@@ -119,3 +121,11 @@ def test_an_ordinary_world_is_set_beside_its_pooled_rows(tmp_path):
     for side in ("network", "pooled rows'"):
         assert figures[f"{side} error, in oracle SEs"] < 3.5
         assert 0.8 < figures[f"{side} width / oracle's"] < 2
+
+
+@needs_public_data
+def test_a_plasmode_draw_is_set_beside_its_pooled_rows():
+    found = plasmode.draw("nhefs", PUBLIC_DATA, seed=0)
+    ours, theirs = found.product.headline, found.pooled
+    assert ours.truth == pytest.approx(3.4, abs=0.01)
+    assert max(abs(ours.error), abs(theirs.estimate - ours.truth)) < 4 * theirs.standard_error

@@ -1,10 +1,12 @@
 """Outcomes whose figures are still wrong or imprecise, and one that was."""
 
+from itertools import chain, islice
+
 import numpy as np
 from scipy.special import expit
 
 from tests.estimation.pipeline import test_follow_up_shapes as shapes
-from tests.estimation.pipeline.wards import known, on_some_draws
+from tests.estimation.pipeline.wards import known
 from tests.pooled import test_on_treatment as on_treatment
 from tests.pooled.hospitals import BINARY, HORIZON, SURVIVAL, Hospitals, errors, hospitals, width
 
@@ -50,24 +52,23 @@ def test_a_faint_confounder_of_a_secondary_outcome_is_adjusted_for_as_the_main_o
     assert np.mean([further_error(seed) for seed in range(24)]) < 0.25
 
 
-@on_some_draws("P20: noise hides the last few who are still at risk")
+@known("P20: noise hides the last few who are still at risk")
 def test_no_draw_triples_the_interval_where_nearly_all_have_the_event_early():
     def fatal(severity, _, __, draw):
         return 25 * np.exp(0.1 * severity), 1.0, draw / 6
 
-    widths = [width(shapes.study({"only": shapes.hospital(4000, seed, fatal)}).effect) for seed in range(45)]
-    assert max(widths) < 2.5 * np.median(widths)
+    widths = (width(shapes.study({"only": shapes.hospital(4000, seed, fatal)}).effect) for seed in range(200))
+    first = list(islice(widths, 15))
+    assert all(each < 2.5 * np.median(first) for each in chain(first, widths))
 
 
-@on_some_draws("P25: noise hides whether an arm has any event")
+@known("P25: noise hides whether an arm has any event")
 def test_a_hazard_ratio_is_given_wherever_each_arm_has_an_event():
-    given = []
-    for seed in range(12):
+    for seed in range(60):
         sites = hospitals(seed, [2000], risk=0.002)
         struck = sites.pooled("stroke") & (sites.pooled("days_to_stroke") <= HORIZON)
         if len(set(sites.pooled("treated")[struck])) == 2:
-            given.append(sites.run(SURVIVAL).estimate.estimands.hazard_ratio is not None)
-    assert given and all(given)
+            assert sites.run(SURVIVAL).estimate.estimands.hazard_ratio is not None
 
 
 @known("P6: each sum has its own noise, and they are not reconciled")

@@ -138,11 +138,6 @@ def test_nor_does_her_own_weight_in_table_1(scored, tmp_path, monkeypatch):
     assert moved_too_far_at_a_site(*scored, tmp_path) == {}
 
 
-@pytest.mark.xfail(
-    strict=False,  # the fitted models decide how far, and they follow the noise
-    raises=AssertionError,
-    reason="K10: the site balances the other arm's weights towards her.",
-)
 def test_nor_does_she_in_table_1(scored, tmp_path):
     assert "table" not in moved_too_far_at_a_site(*scored, tmp_path)
 

@@ -5,7 +5,7 @@ import pytest
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import run
+from tests.estimation.pipeline.wards import known, run
 
 BESIDE = np.linspace(0.305, 0.695, 40)
 AWAY = np.linspace(-1.5, 0.0, 20)
@@ -34,6 +34,11 @@ def studied(rows, effect, seed):
 
 def test_profiles_beside_a_step_are_covered():
     assert np.mean([judged(studied(12_000, step, seed), BESIDE, step)[0] for seed in range(12)]) > 0.88
+
+
+@known("W15: so few rows hardly tell a step from a slope")
+def test_profiles_beside_a_faint_step_are_covered():
+    assert np.mean([judged(studied(1500, step, seed), BESIDE, step)[0] for seed in range(20)]) > 0.93
 
 
 @pytest.mark.parametrize("site", [None, "site_0"])

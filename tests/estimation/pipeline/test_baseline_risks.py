@@ -1,5 +1,8 @@
 """Hospitals whose risks differ for like patients, and whose effects agree on some ordinary scale."""
 
+from functools import cache
+from itertools import product
+
 import numpy as np
 import pytest
 from scipy.special import expit, logit
@@ -81,6 +84,7 @@ def swapped(site):
     return site | {"treated": 1 - site["treated"]}
 
 
+@cache
 def with_a_replaced_site(others, scale, seed):
     """The estimate, the true effect, and whether each figure covers that."""
     sites = hospitals((0.17, *others), scale, seed)
@@ -110,6 +114,11 @@ def test_every_figure_holds_for_a_replaced_sites_own_risk(others, scale):
             for found, truth, _ in draws
         ]
         assert sum(are_near) >= 3
+
+
+def test_over_thirty_draws_each_of_those_figures_covers_nine_times_in_ten():
+    worlds = product((ONE_RISKIER[1:], VARIED), SCALES, range(5))
+    assert np.mean([with_a_replaced_site(*world)[2] for world in worlds], axis=0).min() >= 0.9
 
 
 def test_a_replaced_site_keeps_a_risk_that_is_seven_times_the_others():

@@ -7,7 +7,7 @@ from scipy.stats import norm
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
-from tests.estimation.pipeline.wards import on_some_draws, redrawn
+from tests.estimation.pipeline.wards import known, redrawn
 
 
 def ripple(a, b):
@@ -63,9 +63,11 @@ def test_a_small_site_borrows_the_ripple(at_the_small_site):
     assert error < 0.2 and coverage > 0.9
 
 
-@on_some_draws("with the noise on its level the error ran from 0.08 to 0.22, and to 0.11 in 0.4.0")
-def test_a_small_site_borrows_the_ripple_in_every_draw(at_the_small_site):
-    assert all(error < 0.2 and coverage > 0.9 for error, coverage in at_the_small_site)
+@known("P15: with the noise on its level, the error runs from 0.08 to 0.22, and ran to 0.11 in 0.4.0")
+def test_a_small_site_borrows_the_ripple_in_every_draw():
+    for draw in range(20):
+        error, coverage = judged(study(ripple, draw), "small")
+        assert error < 0.12 and coverage > 0.9
 
 
 def test_a_profile_that_names_a_further_subgroup_has_the_ripple_too(run):
@@ -97,6 +99,18 @@ def quick_sinusoid(draw):
 
 
 def test_a_results_curve_along_a_modifier_agrees_with_predict():
+    others = norm.ppf(np.arange(0.5, 100) / 100)
+    gaps = []
+    for draw in range(6):
+        done, values, _, estimate, _ = quick_sinusoid(draw)
+        profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
+        found = np.array([each.estimate for each in done.predict(profiles)])
+        a = profiles.read("a", 0, profiles.rows)
+        gaps.append(estimate - [found[np.isclose(a, value)].mean() for value in values])
+    assert np.sqrt(np.mean(np.square(gaps), axis=0)).max() < 0.045
+
+
+def test_it_agrees_more_closely_over_the_patients_own_other_modifier():
     """A curve averages over the patients' own `b`, whose mean near a point is up to 0.036 by chance."""
     others = norm.ppf(np.arange(0.5, 100) / 100)
     sites = tables(ripple).values()

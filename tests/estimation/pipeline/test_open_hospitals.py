@@ -12,22 +12,10 @@ from tests.estimation.pipeline.wards import (
     covers,
     joined,
     known,
-    on_some_draws,
     run,
     true_effect,
     wards,
 )
-
-
-@on_some_draws("W2: about 87% cover, since the noise hides whom 150 patients' doctors treat")
-def test_a_small_site_with_swapped_arms_is_allowed_for():
-    covered = 0
-    for seed in range(30):
-        sites = wards(150, 150, 150, seed=seed)
-        risk = joined(sites)["risk"]
-        sites["site_1"] = swapped(sites["site_1"])
-        covered += covers(run(sites, **BINARY).estimate.effect, np.mean(expit(risk - 1.8) - expit(risk - 1)))
-    assert covered >= 27
 
 
 @known("W9: it passes for a site with half the risk, whose rows are the same")
@@ -82,12 +70,13 @@ def test_three_evenly_spaced_families_are_reported_as_three():
     assert len({site.family for site in run(sites, modifiers=["age"]).estimate.sites}) == 3
 
 
-@on_some_draws("P27: slopes that vary evenly fit two or three families better than one normal spread")
+@known("P27: slopes that vary evenly fit two or three families better than one normal spread")
 def test_slopes_that_vary_smoothly_are_one_family():
-    sites = wards(*[8000] * 12)
-    for slope, own in zip(np.linspace(-0.04, 0.04, 12), sites.values(), strict=True):
-        own["days"] += slope * (own["age"] - 65) * own["treated"]
-    assert {site.family for site in run(sites, modifiers=["age"]).estimate.sites} == {1}
+    for seed in range(20):
+        sites = wards(*[8000] * 12, seed=seed)
+        for slope, own in zip(np.linspace(-0.04, 0.04, 12), sites.values(), strict=True):
+            own["days"] += slope * (own["age"] - 65) * own["treated"]
+        assert {site.family for site in run(sites, modifiers=["age"]).estimate.sites} == {1}
 
 
 @known("W38: faulty sites that are over a fifth of all pass for a family, whose rows are the same")

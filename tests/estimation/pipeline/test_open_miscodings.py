@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from tests.estimation.pipeline.declaring import declaring, lines_in
 from tests.estimation.pipeline.test_coding import refused
-from tests.estimation.pipeline.wards import BINARY, covers, run, wards
+from tests.estimation.pipeline.wards import BINARY, covers, run, true_effect, wards
 
 
 def check_harmless(sites, column, recode, **study):
@@ -72,6 +72,16 @@ def test_among_four_sites_one_may_treat_the_least_sick_if_its_effect_is_the_usua
 
 
 def test_among_four_sites_one_may_treat_the_least_sick_once_that_is_declared():
+    sites = wards(*[1500] * 4)
+    sites["site_1"]["treated"] = 1.0 * (
+        np.random.default_rng(1).random(1500) < expit(-sites["site_1"]["risk"])
+    )
+    (line,) = lines_in(refused(run(sites).estimate)["site_1"])
+    found = run(sites, declaring(line)).estimate
+    assert not refused(found) and covers(found.effect, true_effect(sites))
+
+
+def test_so_may_it_where_the_treatment_does_nothing():
     """With no effect, nothing else tells that from swapped arms."""
     sites = treating_the_least_sick(0.0)
     (line,) = lines_in(refused(run(sites).estimate)["site_1"])

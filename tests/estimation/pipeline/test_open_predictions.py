@@ -4,7 +4,7 @@ import numpy as np
 
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import covers, on_some_draws, run
+from tests.estimation.pipeline.wards import covers, known, run
 
 
 def coverage(finished, profiles, effect, site=None):
@@ -24,7 +24,7 @@ def test_a_sites_profiles_follow_a_bend_that_is_its_own():
     assert coverage(finished, {"age": np.linspace(-2, 2, 41)}, bend, "site_0") > 0.8
 
 
-@on_some_draws("W46: no allowance is made for a ripple in four modifiers")
+@known("W46: no allowance is made for a ripple in four modifiers")
 def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
     names = ["age", "x", "y", "z"]
 
@@ -33,6 +33,6 @@ def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
 
     sites = network([30_000] * 2, lambda r, n, _: {name: r.normal(size=n) for name in names[1:]}, ripple)
     profiles = dict(zip(names, np.random.default_rng(0).uniform(-1, 1, (4, 200)), strict=True))
-    for seed in range(3):
+    for seed in range(10):
         finished = run(sites, covariates=names, modifiers=names, features=None, seed=seed)
         assert coverage(finished, profiles, ripple) > 0.75

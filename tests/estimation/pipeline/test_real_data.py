@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.accuracy import real
 from fedeffect.messages.protocol import Limits
-from tests.estimation.pipeline.wards import covers, on_some_draws
+from tests.estimation.pipeline.wards import covers, known, redrawn
 from tests.machine import PUBLIC_DATA, needs_public_data
 
 BOOSTED = {"rhc": -0.79}
@@ -43,6 +43,9 @@ def test_the_estimate_is_within_one_standard_error_of_the_reference(name):
 
 
 @needs_public_data
-@on_some_draws("it did in three draws of four, and in all four in 0.4.0, whose interval was wider")
+@known("P18: it does in about three draws of four")
 def test_the_interval_for_catheterisation_holds_the_published_figure():
-    assert covers(with_noise("rhc"), real.REFERENCES["rhc"].effect)
+    reference = real.REFERENCES["rhc"]
+    for draw in range(30):
+        found = real.estimate_of(reference, PUBLIC_DATA, redrawn(draw)["limits"])
+        assert covers(found.effect, reference.effect)

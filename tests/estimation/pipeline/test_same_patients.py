@@ -1,12 +1,13 @@
 """Patients whom two sites hold count once, as in the case one_table_at_two_sites."""
 
 from functools import cache
+from itertools import product
 
 import numpy as np
 import pytest
 
 from fedeffect.combining.totals.copies import copies
-from tests.estimation.pipeline.wards import BINARY, on_some_draws, redrawn, run, ward
+from tests.estimation.pipeline.wards import BINARY, known, redrawn, run, ward
 
 
 def told(estimate):
@@ -30,11 +31,11 @@ def held_at(kind, draw, *holders):
     return run(sites, redrawn(draw), **study).estimate
 
 
-@on_some_draws("P11: the models count the copies, and 2 of 16 studies were over the limit")
-def test_copies_move_the_standard_error_by_under_a_tenth(kind, holders):
-    once = held_at(kind, 0, "north")
-    found = held_at(kind, 0, *holders)
-    assert found.standard_error == pytest.approx(once.standard_error, rel=0.1)
+@known("P11: the models count the copies, and about one study in eight is over the limit")
+def test_copies_move_the_standard_error_by_under_a_tenth():
+    for draw, kind, others in product(range(20), ("binary", "continuous"), (["south"], ["east", "south"])):
+        once, copied = held_at(kind, draw, "north"), held_at(kind, draw, "north", *others)
+        assert copied.standard_error == pytest.approx(once.standard_error, rel=0.1)
 
 
 def test_a_table_at_several_sites_has_the_standard_error_of_one(kind, holders):

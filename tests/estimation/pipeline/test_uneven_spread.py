@@ -1,10 +1,12 @@
 """Intervals for some of the patients, where those vary more than a site's usual patient does."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 from scipy.special import expit
 
-from tests.estimation.pipeline.wards import EXACT, on_some_draws, redrawn, run
+from tests.estimation.pipeline.wards import EXACT, known, redrawn, run
 
 SUBGROUPS = {"flagged": "flag = 1", "others": "flag = 0"}
 
@@ -44,6 +46,9 @@ def test_noise_does_not_narrow_an_interval(by_draw):
     assert ratios.min() > 0.97 and ratios.max() < 2
 
 
-@on_some_draws("the variance has noise too; 3 of 24 studies were outside these limits, and 4 were in 0.4.0")
-def test_no_draw_of_the_noise_narrows_or_doubles_an_interval(by_draw):
-    assert by_draw.min() > 0.97 and by_draw.max() < 2
+@known("P5: the variance has noise too, and about one study in eight is outside these limits")
+def test_no_draw_of_the_noise_narrows_or_doubles_an_interval():
+    exact = {kind: widths(kind, EXACT) for kind in ("spread", "overlap", "treated")}
+    for draw, kind in product(range(30), exact):
+        ratios = widths(kind, redrawn(draw)) / exact[kind]
+        assert ratios.min() > 0.97 and ratios.max() < 2

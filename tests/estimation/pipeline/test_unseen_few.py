@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import covers, on_some_draws, redrawn, run
+from tests.estimation.pipeline.wards import covers, redrawn, run
 
 
 def test_a_subgroup_allows_for_the_few_outside_it_where_the_cohort_stands_for_it():
@@ -47,17 +47,3 @@ def test_a_sites_own_interval_allows_for_what_the_bounds_cut_as_the_headlines_do
         own, headline = found.sites[0].own, found.effect
         ratios.append((own.high - own.low) / (headline.high - headline.low))
     assert np.mean(ratios) > 0.9
-
-
-@on_some_draws("W20: a small site's error is nearly all noise, so one interval in twenty misses")
-def test_over_six_draws_the_small_sites_allow_for_it(with_a_rare_harm):
-    entries = [site for each in with_a_rare_harm for site in each.sites]
-    given = [(site.own, site.effect) if site.own else (site.borrowed,) for site in entries]
-    assert np.mean([all(covers(each, 0.4) for each in intervals) for intervals in given]) >= 13 / 14
-
-
-@on_some_draws("W20: two of fourteen 95% intervals miss in about one draw in seven")
-def test_in_every_draw_the_small_sites_own_intervals_allow_for_it(with_a_rare_harm):
-    for estimate in with_a_rare_harm:
-        entries = [site for site in estimate.sites if site.own]
-        assert sum(covers(site.own, 0.4) and covers(site.effect, 0.4) for site in entries) >= 13

@@ -60,10 +60,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def on_some_draws(reason):
-    return pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason)
-
-
 def tables(sites):
     return {name: MemoryTable.of(columns) for name, columns in sites.items()}
 
