@@ -41,7 +41,7 @@ The tilt of the course was clipped at two deviations. So an interval that the sh
 | Change | Gain |
 |---|---|
 | The tilt is scaled to that limit, and not clipped | With a hazard that dies away, the bias went from 0.063 to 0.015, and coverage from 5% to 98% |
-| An interval counts a quarter of those who leave in it as seeing it | With a hazard that stops at day 165, coverage went from 0% to 94% |
+| An interval counts as seen by at least a quarter of those who saw the one before | With a hazard that stops at day 165, coverage went from 0% to 94%. Smoothing every interval so made ordinary studies 2% wider |
 | No step is taken in an arm in which nobody reaches the horizon | There the first change had tripled the spread of the estimate, to 0.09. It is 0.035 again |
 
 ## Curves (W75)
@@ -49,5 +49,7 @@ The tilt of the course was clipped at two deviations. So an interval that the sh
 The outside case is `late_points_drag_curve_down`. A running minimum, taken backwards, gave early points the lower end of the last one, which may be a bound of 0. They were 18 times too wide.
 Estimates and ends now get an isotonic fit, weighted by precision. An earlier point gives way to the last only if it is about as precise, or within its own error of it. Otherwise the last point is raised, and is then above the arm's risk.
 A point's share of the move to the doubly robust risk is also limited to three times its share of the variance. The first three points' stated errors fell from 0.02 to 0.05, to 0.003 or 0.004, and they cover 92 to 95%.
+
+Where risky sites stop short, the gap to the doubly robust risk was shared out as patients were censored. But weights make up for the first of them, so middle points were 0.017 too high, as in 0.6.0. With the square of that share they are 0.007 to 0.011 too high.
 
 **Tests.** `tests/pooled/test_short_follow_up.py`.

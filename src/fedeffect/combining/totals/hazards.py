@@ -243,10 +243,10 @@ class Course:
 
     def accrued_unseen(self) -> Floats:
         """(arms, edges): of the risk that comes after patients are censored, the share that is due by
-        each."""
+        each. Weights make up for the first who are censored, so that share of them counts squared."""
         before = self._event_free()[0]
         censored = np.maximum(1 - self.exposed / (self.exposed[:, :1] * before), 0.0)
-        return _shares_by_edge(censored * before * self.events / self.exposed)
+        return _shares_by_edge(censored * censored * before * self.events / self.exposed)
 
     def accrued_gap(self, by_horizon: TwoArms) -> Floats:
         """(arms, edges): the share of the last risk's gap from a better estimate that is due by each.

@@ -54,7 +54,7 @@ def _difference(compared: Comparison) -> float:
     if theirs is None or others is None:
         return 0.0
     their_share = min(max(others.low, theirs.low), theirs.high)
-    shares = floats([min(max(their_share, others.low), others.high), their_share])
+    shares = floats([min(max(their_share, others.low), others.high), their_share]).clip(0.0, 1.0)
     return round(float((shares[1] - shares[0]) / np.sqrt(total(shares * (1 - shares)) / 2 + 1e-12)), 4)
 
 

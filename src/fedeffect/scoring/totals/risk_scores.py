@@ -175,7 +175,7 @@ def _lateness(scale: Floats, uncensored: Floats) -> Floats:
     most 1. At each link it rises with the patients who have left, over the earlier events of the rest."""
     steps = np.diff(scale)
     # Those who leave in an interval see a part of it, so it must not pass for one that they never see.
-    uncensored = uncensored - np.diff(uncensored, prepend=1.0) / 4
+    uncensored = np.maximum(uncensored, np.append(1.0, uncensored[:-1]) / 4)
     rises = (
         (1 - uncensored) / np.maximum(uncensored, 1 / MOST_WEIGHT) / np.maximum(scale[:-1], _LEAST_ACCRUED)
     )
