@@ -56,3 +56,13 @@ Half of the time goes on writing Parquet. Of eight settings for that, Arrow's de
 | `test_like_rows_with_events_of_their_own_are_no_second_export`, and the expected failure of W68 | `test_runs_that_repeat_most_rows_are_read_once_the_hospital_says_so` |
 
 Tests that replace a running site's tables gained the command. Two had their data changed with the rule. `test_records_that_the_table_has_stop_nothing` no longer has corrected records, and in `test_a_year_of_monthly_rows_of_the_same_patients_is_read` a measurement now differs from month to month.
+
+**Outside cases.** Eight change a database or a folder under a running site, and now wait for the command. Each passes, with its control, in a copy that has `fedeffect site refresh` after the change and no other edit:
+`folder_partition_being_rewritten`, `postgres_foreign_tables_stay_stale`, `folder_changes_unseen`, `folder_partition_renamed`, `postgres_latin1_crash`, `postgres_retyped_column`, `postgres_reload_partial` and `omop_retired_barred_concept`.
+The helper that loads a schema for the second of them, and for `postgres_reload_empties_table`, also had to be taught pandas 3's type for text.
+
+**Under load.** For 70 seconds a job rewrote a running site's CSV tables in place, in random order and half a file at a time, with 700 and 1,400 patients by turns. It ran 11 refreshes, and three more that were killed.
+Of 59 dry runs, 28 counted the site, each at the size of a whole export. In the other 31 it gave no count, since a dry run does not wait for a site that is stuck.
+
+**Everyday forms.** A flat table was saved in 78 ways and an OMOP table in 50. That found [two faults](bugs/thousands-points-read-as-decimals.md) in the second. One kind is left: a no-break space or full-width letters inside a word make another category.
+Folding those would also rewrite levels such as `m²`, which the estimates of earlier releases name.
