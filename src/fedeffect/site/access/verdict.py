@@ -39,7 +39,8 @@ SITS_OUT = (
 # These are judgements.
 _POOLED = 2  # the budgets that all analysts have together
 _FREE = 0.2  # the share of those that is spent with no more noise
-_USABLE = 0.9  # and that at which a site sits out, before any chance finding in the values would ask a person
+_FREE_OF_OUTCOME = 0.5  # the same for an outcome, since its noise widens intervals
+_USABLE = 0.9  # the share at which a site sits out, before any chance finding in the values would ask a person
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
 Looks = dict[tuple[str | None, str], tuple[set[str], float]]
@@ -83,8 +84,9 @@ class _Limit(NamedTuple):
 
     def is_spared(self, noise: MoreNoise, *, by_design: bool) -> bool:
         """Whether the study takes no more than its share of what any patient has left."""
-        free, cost = _FREE * self.most, self._cost(noise)
-        share = _SHARES[int(noise.on_outcomes if self.of_outcomes > 0.5 else noise.on_the_rest)]
+        is_outcome, cost = self.of_outcomes > 0.5, self._cost(noise)
+        free = self.most * (_FREE_OF_OUTCOME if is_outcome else _FREE)
+        share = _SHARES[int(noise.on_outcomes if is_outcome else noise.on_the_rest)]
         regression = self.exposure.by_design if by_design else self.exposure.not_aimed
         before, after = regression.above(free, 0), regression.above(free, cost)
         room = np.maximum(share * (_USABLE * self.most - before), self.no_rise * cost)
