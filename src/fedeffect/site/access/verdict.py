@@ -2,7 +2,8 @@
 
 There is a limit for each analyst, and a larger one for them all together, since each can read the others'
 results. Nobody can plan for the second. So as a patient nears it, the site asks for more noise on the studies
-that bear on her, each of which then takes only a share of what she has left.
+that bear on her, each of which then takes only a share of what she has left. It does the same for the first
+limit, in a programme that is longer than any series.
 
 Past either limit, the site sits out if cohorts or subgroups differ by a few patients, as ordinary ones can.
 That reads no outcome. A person is asked only if it is how a study reads its columns that singles someone out.
@@ -38,9 +39,10 @@ SITS_OUT = (
 
 # These are judgements.
 _POOLED = 2  # the budgets that all analysts have together
-_FREE = 0.2  # the share of those that is spent with no more noise
-_FREE_OF_OUTCOME = 0.5  # the same for an outcome, since its noise widens intervals
-_USABLE = 0.9  # the share at which a site sits out, before any chance finding in the values would ask a person
+_FREE = 0.4  # the budgets that are spent with no more noise
+_FREE_OF_OUTCOME = 0.6  # the same for an outcome, since its noise widens intervals
+_USABLE = 0.9  # the share of a limit at which a site sits out, before any chance finding in the values would ask a person
+_LONG = 31  # an analyst's own studies of a column, as in a screen, from which her limit is shared out too
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
 Looks = dict[tuple[str | None, str], tuple[set[str], float]]
@@ -75,17 +77,26 @@ class _Limit(NamedTuple):
     """One column's exposure, beside one limit."""
 
     exposure: Exposure
-    most: float
+    budget: float
     is_pooled: bool
-    no_rise: float
-    """A study that adds nothing is not stopped for others', or they could stop its analyst."""
+    is_shared_out: bool
+    """Whether more noise makes it last."""
     of_outcomes: float
     """The share of the study's cost that is in the sums of outcomes."""
+
+    @property
+    def most(self) -> float:
+        return self.budget * (_POOLED if self.is_pooled else 1)
+
+    @property
+    def no_rise(self) -> float:
+        """A study that adds nothing is not stopped for others', or they could stop its analyst."""
+        return self.budget * (_NO_RISE if self.is_pooled else _NO_OWN_RISE)
 
     def is_spared(self, noise: MoreNoise, *, by_design: bool) -> bool:
         """Whether the study takes no more than its share of what any patient has left."""
         is_outcome, cost = self.of_outcomes > 0.5, self._cost(noise)
-        free = self.most * (_FREE_OF_OUTCOME if is_outcome else _FREE)
+        free = self.budget * (_FREE_OF_OUTCOME if is_outcome else _FREE)
         share = _SHARES[int(noise.on_outcomes if is_outcome else noise.on_the_rest)]
         regression = self.exposure.by_design if by_design else self.exposure.not_aimed
         before, after = regression.above(free, 0), regression.above(free, cost)
@@ -122,10 +133,10 @@ def judge(
     if isinstance(table, Cohorts) and _counts_a_concept(new, recent, table, policy):
         return Verdict("ask")
     near = [*_near_limits(new, recent, table, policy, sets, looks)]
-    pooled = [each for each in near if each.is_pooled and len(noises) > 1]
+    lasting = [each for each in near if each.is_shared_out and len(noises) > 1]
 
     def spares(noise: MoreNoise, by_design: bool) -> bool:
-        return all(each.is_spared(noise, by_design=by_design) for each in pooled)
+        return all(each.is_spared(noise, by_design=by_design) for each in lasting)
 
     if not spares(noises[-1], by_design=True):  # so that the studies which take less may go on
         return Verdict("sit out")
@@ -154,11 +165,9 @@ def _near_limits(
         theirs = linked(name) if linked else ((at, column) for at in range(len(recent)))
         pooled = [(recent[at], its) for at, its in theirs if its.name in recent[at].asked.columns]
         own = [each for each in pooled if each[0].analyst == new.analyst]
-        scopes = [
-            (new.analyst, own, budget, budget),
-            (None, pooled, _POOLED * budget, _FREE * _POOLED * budget),
-        ]
-        for whose, past, most, near in scopes[: 1 + (len(pooled) > len(own))]:
+        for whose, past in [(new.analyst, own), (None, pooled)][: 1 + (len(pooled) > len(own))]:
+            is_shared_out = not whose or len(past) >= _LONG
+            near = budget * (_FREE if is_shared_out else 1)
             seen, found = looks.get((whose, name), (set(), 0.0))
             # Exposure is at most the sum of the costs, so nothing is read until that comes near the limit.
             since = sum(each.asked.columns[its.name] for each, its in past if each.key not in seen)
@@ -168,8 +177,7 @@ def _near_limits(
             exposure = exposures.of(Reading(new.asked, column), readings, extrapolates=whose is not None)
             looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
             if found > near:
-                no_rise = budget * (_NO_OWN_RISE if whose else _NO_RISE)
-                yield _Limit(exposure, most, whose is None, no_rise, of_outcomes().get(name, 0.0) / cost)
+                yield _Limit(exposure, budget, whose is None, is_shared_out, of_outcomes().get(name, 0.0) / cost)
 
 
 def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:
