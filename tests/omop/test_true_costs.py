@@ -86,7 +86,7 @@ def test_a_washout_campaign_is_stopped_once_it_shows_a_usual_patient(study, tmp_
 def test_more_noise_on_the_rest_hides_a_usual_patients_membership_as_well_as_is_charged(study, tmp_path):
     table, (*_, request), cost = study
     asked, noise = PooledScore.read(request), MoreNoise(1, 16)
-    protection = protection_of(noise.added_to(Limits()))
+    protection = protection_of(Limits(more_noise=noise))
 
     def sums(row):
         """With no noise, so that the site's own layout hardly differs."""

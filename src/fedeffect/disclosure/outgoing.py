@@ -25,14 +25,12 @@ def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Prote
         return protect(request, site, draft.summary, limits)
     cost = DRY_RUN if header.dry_run else None
     if header.step != "score":  # only Score tells its sums of outcomes apart
-        limits = structs.replace(
-            limits, further_noise=limits.further_noise * limits.member_noise, member_noise=1.0
-        )
+        limits = structs.replace(limits, more_noise=(max(limits.more_noise),) * 2)
     if header.step == "score":
         further, cost = noise_and_cost(request, draft.summary, seals=limits.seals)
         if not limits.seals:
             layout = summaries.unsealed_layout(request, draft.summary)
-            limits = structs.replace(limits, further_noise=limits.further_noise * further)
+            limits = structs.replace(limits, further_noise=further)
     sent = replace(protect(request, site, draft.summary, limits), cost=cost)
     exact = draft.sums
     require(exact is not None and exact.shape == (layout.size,), "it lacks the sums that the round asks for")

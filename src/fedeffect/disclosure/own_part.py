@@ -37,6 +37,7 @@ def stated_rows(
 def with_noise(request: PooledScore, site: str, exact: Message, limits: Limits) -> Message:
     protection = protection_of(limits)
     arrays = {**exact.arrays, "own_protection": floats(astuple(protection))}
+    arrays["more_noise"] = np.array(limits.more_noise, np.uint8)
     context = site.encode() + encoded(request.message)
     traits = traits_layout(int(exact.arrays["rows"][0]))
     arrays["traits"] = protected(traits, exact.arrays["traits"], limits, context)

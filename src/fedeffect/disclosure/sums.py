@@ -1,5 +1,7 @@
 """The floor and the noise, applied to one vector of exact sums."""
 
+import math
+
 import numpy as np
 
 from fedeffect.disclosure.decisions import drawn_margins
@@ -17,7 +19,8 @@ def roundable(deviations: Floats) -> Floats:
 
 def protection_of(limits: Limits) -> Protection:
     scale = 0.0 if limits.min_cell == 1 else limits.further_noise / limits.mu
-    return Protection(limits.min_cell, scale * limits.member_noise, 1 / limits.member_noise)
+    on_outcomes, on_the_rest = map(math.sqrt, limits.more_noise)
+    return Protection(limits.min_cell, scale * on_the_rest, on_outcomes / on_the_rest)
 
 
 def protected(

@@ -157,6 +157,7 @@ def score_shapes(request: Message) -> layout.Shapes:
         "own": ("int64", (score_layout(asked.plan_for_site((1.0, 1.0))).size,)),
         "traits": ("int64", (traits_layout(1).size,)),
         "own_protection": ("float64", (3,)),
+        "more_noise": ("uint8", (2,)),  # as in the site's `Limits`
         "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it
         "odd": ("uint8", (len(question.covariates),)),  # in other units or codes than the network's
         "lacks": ("uint8", (len(question.subgroups) + len(other_outcomes(question)),)),
@@ -169,6 +170,7 @@ def check_open(request: Message, summary: Message) -> None:
     layout.check_range(summary, "rows", 1, layout.MOST_ROWS)
     layout.check_range(summary, "arms", 0, layout.MOST_ROWS)
     check_protection(summary, "own_protection")
+    layout.check_range(summary, "more_noise", 1, 255)
     for name in ("own", "traits"):
         layout.require((np.abs(summary.arrays[name] / LARGEST) < 2).all(), "its own sums are out of range")
     layout.check_range(summary, "odd", 0, 1)

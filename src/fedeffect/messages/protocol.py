@@ -26,8 +26,8 @@ class Limits(Struct, frozen=True, kw_only=True):
     applies them to its own."""
     further_noise: float = 1.0
     """It multiplies the noise on sums, but unlike a lower `mu` it raises no threshold."""
-    member_noise: float = 1.0
-    """A further multiple, for the sums that tell who is in the cohort. The privacy budget may ask for it."""
+    more_noise: tuple[int, int] = (1, 1)
+    """Multiples of its variance that the privacy budget asks for: on sums of outcomes, and on the rest."""
     seating: str = ""
     """Names the coordinators in their seats, at a site with a secret of its own. Others get other seeds."""
 

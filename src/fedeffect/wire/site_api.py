@@ -231,8 +231,8 @@ class AnsweredStudy(Wire, frozen=True):
     submitted: float
     answer: Literal["estimate", "dry_run", "refusal"]
     cost: dict[str, Annotated[float, Meta(ge=0)]] | msgspec.UnsetType = msgspec.UNSET
-    variances: tuple[float, float] | msgspec.UnsetType = msgspec.UNSET
-    """Of its noise, on the sums of outcomes and on the rest, as multiples of those behind `cost`."""
+    more_noise: tuple[Annotated[int, Meta(ge=1)], Annotated[int, Meta(ge=1)]] = (1, 1)
+    """As its summary states it. `cost` does not allow for it."""
 
 
 class Received(Wire, frozen=True):

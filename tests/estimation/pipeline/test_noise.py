@@ -73,7 +73,7 @@ def test_no_number_of_the_open_part_is_sent_as_it_is(kind):
     request, draft = drafted(kind)
     drafts = {str(draw): draft_of(request, patients(600), secret=str(draw)) for draw in range(6)}
     draws = [outgoing(request, "site", each, Limits(secret=key)).summary for key, each in drafts.items()]
-    for name in draft.summary.arrays.keys() - {"own_protection", "filled", "odd", "lacks"}:
+    for name in draft.summary.arrays.keys() - {"own_protection", "more_noise", "filled", "odd", "lacks"}:
         values = np.array([summary.arrays[name] for summary in draws])
         assert (values != values[0]).any(axis=0).all(), name
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedeffect.combining.totals.warnings import MORE_NOISE
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
@@ -23,7 +24,7 @@ def run(monkeypatch, noise, draw):
 
     def answer(request, limits, site, *rest):
         is_more = site == "site_2" and Message.decode(request).meta["step"] != "profile"
-        return usual(request, noise.added_to(limits) if is_more else limits, site, *rest)
+        return usual(request, replace(limits, more_noise=noise) if is_more else limits, site, *rest)
 
     with monkeypatch.context() as patch:
         patch.setattr(inprocess, "_answer", answer)
@@ -34,6 +35,7 @@ def test_a_small_site_stays_in_and_widens_no_interval_unless_it_blurs_the_outcom
     def width(noise):
         found = [run(monkeypatch, noise, draw).estimate for draw in range(6)]
         assert {site.status for each in found for site in each.sites} == {"included"}
+        assert any(MORE_NOISE in each for each in found[0].warnings) == (noise != (1, 1))
         return np.mean([each.effect.high - each.effect.low for each in found])
 
     usual = width(MoreNoise())

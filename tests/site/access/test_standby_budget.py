@@ -4,8 +4,10 @@ import time
 
 import msgspec
 
-from fedeffect.disclosure.cost import Cost
+from fedeffect.disclosure.cost import Cost, charged
+from fedeffect.site.access import spending
 from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.more_noise import MoreNoise
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.wire import site_api
@@ -31,3 +33,13 @@ def test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_
         standby.recover([estimate(str(seed), asked)], Policy())
     following = [{"cohort": "n <> 17", "seed": 24}]
     assert answered(following, ledger=standby) == answered(following, ledger=main)
+
+
+def test_a_standby_charges_a_study_at_the_noise_that_it_had():
+    main, standby, noise = Database(":memory:"), Database(":memory:"), MoreNoise(2, 8)
+    Budget(main).charge("key", "ann", question(), Cost(**COST), Policy(), noise)
+    Budget(standby).recover(
+        [msgspec.structs.replace(estimate("one", question()), more_noise=noise)], Policy()
+    )
+    lost, kept = (spending.read(each.value("SELECT question FROM spending"), 0) for each in (standby, main))
+    assert lost.cost == kept.cost == noise.lowers(charged(question(), Cost(**COST)))

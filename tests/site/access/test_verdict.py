@@ -56,7 +56,7 @@ def test_whether_a_site_sits_out_does_not_depend_on_its_outcomes():
     ("name", "action"),
     [
         ("with and without", "sit out"),
-        ("two subgroups", "sit out"),
+        ("a changed arm", "sit out"),
         ("an outcome for one patient", "ask"),
         ("a trait in the cohort", "ask"),
         ("a covariate for one patient", "ask"),
@@ -107,3 +107,10 @@ def test_a_question_keeps_its_noise_on_one_version_of_the_table():
     ledger.release("first")
     assert Budget(database).noise_of(question(), "table") == more
     assert ledger.noise_of(question(), "refreshed") is None
+
+
+def test_one_analysts_long_programme_gets_more_noise_in_place_of_being_stopped():
+    studies = in_turn({})[100:140] + BY_AGE[:48]
+    found = verdicts(studies, few_treated(), 1)
+    assert answered(studies, few_treated()) < 60
+    assert {each.action for each in found} == {"answer"} and found[-1].noise != USUAL

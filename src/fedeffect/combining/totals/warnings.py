@@ -28,6 +28,7 @@ FAMILIES = (
     "The sites form {} families with different effects for like patients. Nobody is replaced, and the "
     "headline averages over them: read each site's own effect."
 )
+MORE_NOISE = "Since recent studies come near to singling out a patient, the privacy noise was raised for"
 _MOST_SITES = 12
 _MISSING = {"absent": "absent", "declined": "declined", "not_estimable": "not estimable"}
 
@@ -42,6 +43,7 @@ def warnings(
     """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
     yield from chosen(network.request.question)
     yield from missing(round(float(total(network.everyone.rows))), sites)
+    yield from _more_noise(network)
     yield from _unassigned(network)
     yield from _cut(network)
     yield from _trimmed(network)
@@ -57,6 +59,11 @@ def warnings(
         at_sites = "has no effect" if len(where) == len(network.sites) else f"leaves out {names_of(where)}"
         yield f"{part} {at_sites}: it has too few patients, or too weak proxies, to remove confounding."
     yield from _partial(network, [each for each in omissions if each.sites != weak.get(each.part)])
+
+
+def _more_noise(network: Network) -> Iterator[str]:
+    if sites := [site for site in network.sites if network.summaries[site].arrays["more_noise"].max() > 1]:
+        yield f"{MORE_NOISE} {names_of(sites)}. The intervals allow for it, but counts are less exact."
 
 
 def _with_weak_proxies(network: Network) -> dict[str, tuple[str, ...]]:

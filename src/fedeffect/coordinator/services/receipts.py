@@ -21,7 +21,7 @@ from fedeffect.exact.message import Message
 from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import header_of
-from fedeffect.messages.sealed import is_sealed, protection_in
+from fedeffect.messages.sealed import is_sealed
 from fedeffect.wire import site_api
 
 PAGE = 200  # studies in one reply, by judgement
@@ -76,11 +76,8 @@ def _with_cost(study: site_api.AnsweredStudy, request: bytes, summary: bytes) ->
     asked, sent = Message.decode(request), Message.decode(summary)
     if header_of(asked).method != METHOD:
         raise ValueError("its sums had another layout")
-    further, cost = noise_and_cost(asked, sent, seals=is_sealed(sent))
-    protection = protection_in(sent, "own_protection")
-    scale = protection.noise_scale / further  # the cost allows for that much already
-    variances = ((scale * protection.spared) ** 2, scale**2) if scale else msgspec.UNSET
-    return replace(study, cost=asdict(cost), variances=variances)
+    _, cost = noise_and_cost(asked, sent, seals=is_sealed(sent))
+    return replace(study, cost=asdict(cost), more_noise=tuple(sent.arrays["more_noise"].tolist()))
 
 
 def _just_before(study: str, submitted: bytes) -> Turn:

@@ -213,10 +213,7 @@ class Budget:
             question = msgspec.convert(each.definition, Study).question()
             asked: Asked = _expected(question, policy, each.answer == "dry_run")
             if each.cost:
-                usual = question.noise_factor / policy.release.mu**2
-                noise = MoreNoise(
-                    *(max(round(told / usual, 6), 1) for told in each.variances or (usual, usual))
-                )
+                noise = MoreNoise(*each.more_noise)
                 asked = _sums(question, msgspec.convert(each.cost, Cost), policy, noise)
             elif each.answer == "refusal":
                 asked = _of_a_refusal(question, policy)

@@ -45,6 +45,7 @@ class Exposures:
         self.sets, self.min_cell = sets, min_cell
         self.reader = Reader(sets, min_cell)
         self.known: dict[Hashable, Regression] = {}
+        self.alike: dict[Hashable, tuple[Regression, ...]] = {}
 
     def of(self, new: Reading, past: Sequence[Reading], *, extrapolates: bool = True) -> "Exposure":
         """Of too many sums some are left out, and if it `extrapolates`, the latest stand for those."""
@@ -59,19 +60,24 @@ class Exposure:
         is_main = any(asked.is_main(column.name) for asked, column in self._readings)
         self._summed = [asked.summed(column.name, at_risk=is_main) for asked, column in self._readings]
         self._by_values: dict[float, float] = {}
+        versions = (column.version for _, column in self._readings)
+        key = extrapolates, *zip(versions, (each.name for each in self._summed), strict=True)
+        if key not in check.alike:
+            check.alike[key] = self._regressions()
+        self.of_all, self.not_aimed, self.by_design = check.alike[key]
+
+    def _regressions(self) -> tuple["Regression", ...]:
+        """On all the sums; without those of conditions that pick out a few patients; and then with each
+        outcome summed over its whole group, so that no outcome bears on the last."""
         groups = [each.groups for each in self._summed]
-        self._costs, not_aimed = self._totals(groups)
+        every, not_aimed = self._totals(groups)
         by_design = not_aimed
         if any(group.of_outcome for its in groups for group, _ in its):
             whole = [
                 [(each.whole if each.of_outcome else each, cost) for each, cost in its] for its in groups
             ]
             by_design = self._totals(whole)[1]
-        self.of_all = self._regression(self._costs)
-        self.not_aimed = self._regression(not_aimed)
-        """Without the sums of conditions that pick out a few patients."""
-        self.by_design = self._regression(by_design)
-        """The same, with each outcome summed over its whole group, so that no outcome bears on it."""
+        return tuple(map(self._regression, (every, not_aimed, by_design)))
 
     def by_values(self, share: float) -> float:
         """The largest exposure that the tests of values find."""
@@ -83,7 +89,7 @@ class Exposure:
         return max(self.of_all.largest(1), self.by_design.largest(1), self.by_values(1))
 
     def _tested(self, share: float) -> float:
-        constant = {movers: costs for movers, costs in self._costs.items() if movers.is_constant}
+        constant = {movers: costs for movers, costs in self.of_all.costs.items() if movers.is_constant}
         found = [self._regression(constant).if_unhidden(share)] if constant else [0.0]
         zeros = {
             self._check.reader.zeros(column, summed.tests)
@@ -91,7 +97,7 @@ class Exposure:
             if summed.tests.each
         }
         for sets in zip(*zeros - {()}, strict=True):
-            found.append(self._regression(self._costs, frozenset(sets)).largest(share))
+            found.append(self._regression(self.of_all.costs, frozenset(sets)).largest(share))
         if any(each.is_uneven for each in self._summed):
             sums, costs = self._sums([each.as_read for each in self._summed])
             whole = {name: Sum(each.column, each.group.whole) for name, each in sums.items()}
@@ -137,7 +143,7 @@ class Regression:
     """The exposure of each cell of patients. Those in the sets `without` count as being in no sum."""
 
     def __init__(self, cells: Cells, costs: _Costs, without: Collection[int]) -> None:
-        self._cells, self._sums, self._costs = cells, [*costs], [*costs.values()]
+        self._cells, self._sums, self.costs = cells, [*costs], costs
         self._sets = np.array(sorted({at for each in costs for at, _ in each.seen + each.perhaps}), np.intp)
         self._left_out = cells.in_any([*without])
         self._present = np.setdiff1d(cells.in_any(self._sets), self._left_out, True)
@@ -158,7 +164,9 @@ class Regression:
 
     def if_unhidden(self, share: float) -> float:
         """The largest exposure, if nobody hid anybody."""
-        costs = [_at(share, each) for each in self._costs] @ self._weights([each.seen for each in self._sums])
+        costs = [_at(share, each) for each in self.costs.values()] @ self._weights(
+            [each.seen for each in self._sums]
+        )
         found = ((is_in @ costs).max() for _, is_in in self._cells.memberships(self._present, self._sets))
         return float(max(found, default=0))
 
@@ -169,7 +177,9 @@ class Regression:
         overlaps = self._cells.overlaps[np.ix_(self._sets, self._sets)]
         if len(self._left_out):
             overlaps -= self._cells.overlaps_within(self._left_out, self._sets)
-        whitening = whitener(seen @ overlaps @ seen.T, np.array([_at(share, each) for each in self._costs]))
+        whitening = whitener(
+            seen @ overlaps @ seen.T, np.array([_at(share, each) for each in self.costs.values()])
+        )
         to_seen, to_most = (whitening @ seen).T.astype(np.float32), None
         if any(each.seen != each.perhaps for each in self._sums):
             to_most = (whitening @ self._weights([each.perhaps for each in self._sums])).T.astype(np.float32)

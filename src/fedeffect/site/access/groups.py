@@ -55,6 +55,8 @@ class Summed(NamedTuple):
     """Here a reader of a single column counts as that column itself."""
     is_uneven: bool
     tests: Tests
+    name: str
+    """Columns that are summed as they are, over the same groups and at the same costs, have one name."""
 
 
 class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
@@ -82,7 +84,8 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
             as_read = [(replace(group, within=group.within + also), cost) for group, cost in costs]
             groups = [(group.of_the_column(), cost) for group, cost in as_read]
             is_uneven = any(group.is_uneven(column) for group, _ in groups)
-            self._summed[column, flag] = Summed(as_read, groups, is_uneven, _tests(column, groups))
+            name = _name([(group.name, cost, column if group.reader else None) for group, cost in groups])
+            self._summed[column, flag] = Summed(as_read, groups, is_uneven, _tests(column, groups), name)
         return self._summed[column, flag]
 
     def is_main(self, column: str) -> bool:

@@ -9,7 +9,6 @@ Past either limit, the site sits out if cohorts or subgroups differ by a few pat
 That reads no outcome. A person is asked only if it is how a study reads its columns that singles someone out.
 """
 
-import math
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache
@@ -22,7 +21,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.exposure import Exposure, Exposures, Reading
 from fedeffect.site.access.groups import Asked, Sums
 from fedeffect.site.access.influence import Column
-from fedeffect.site.access.more_noise import MULTIPLES, USUAL, MoreNoise
+from fedeffect.site.access.more_noise import MULTIPLES, USUAL, MoreNoise, in_outcomes
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
 from fedeffect.study.model import Question
@@ -41,8 +40,8 @@ SITS_OUT = (
 _POOLED = 2  # the budgets that all analysts have together
 _FREE = 0.4  # the budgets that are spent with no more noise
 _FREE_OF_OUTCOME = 0.6  # the same for an outcome, since its noise widens intervals
-_USABLE = 0.9  # the share of a limit at which a site sits out, before any chance finding in the values would ask a person
-_LONG = 31  # an analyst's own studies of a column, as in a screen, from which her limit is shared out too
+_USABLE = 0.9  # the share of a limit at which a site sits out, well before a person would be asked
+_LONG = 31  # an analyst's own studies of a column, from which her own limit is shared out too
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
 Looks = dict[tuple[str | None, str], tuple[set[str], float]]
@@ -97,7 +96,7 @@ class _Limit(NamedTuple):
         """Whether the study takes no more than its share of what any patient has left."""
         is_outcome, cost = self.of_outcomes > 0.5, self._cost(noise)
         free = self.budget * (_FREE_OF_OUTCOME if is_outcome else _FREE)
-        share = _SHARES[int(noise.on_outcomes if is_outcome else noise.on_the_rest)]
+        share = _SHARES[noise.on_outcomes if is_outcome else noise.on_the_rest]
         regression = self.exposure.by_design if by_design else self.exposure.not_aimed
         before, after = regression.above(free, 0), regression.above(free, cost)
         room = np.maximum(share * (_USABLE * self.most - before), self.no_rise * cost)
@@ -158,7 +157,7 @@ def _near_limits(
     def of_outcomes() -> dict[str, float]:
         if not isinstance(asked := new.asked, Sums):
             return {}
-        return Sums(asked.question, MoreNoise(1, math.inf).lowers(asked.cost)).columns
+        return Sums(asked.question, in_outcomes(asked.cost)).columns
 
     for name, cost in sorted(new.asked.columns.items()):
         column = table.column(name) if isinstance(table, Cohorts) else Column(table, name)
@@ -177,7 +176,9 @@ def _near_limits(
             exposure = exposures.of(Reading(new.asked, column), readings, extrapolates=whose is not None)
             looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
             if found > near:
-                yield _Limit(exposure, budget, whose is None, is_shared_out, of_outcomes().get(name, 0.0) / cost)
+                yield _Limit(
+                    exposure, budget, whose is None, is_shared_out, of_outcomes().get(name, 0.0) / cost
+                )
 
 
 def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:

@@ -180,7 +180,7 @@ class Gate:
             return refusal
         question = question_of(answer.request)
         self._charged_again(answer)
-        noise = MoreNoise.of(answer.limits)
+        noise = MoreNoise(*answer.limits.more_noise)
         if sent.cost and not Noise(answer.limits).is_off:
             self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy, noise)
         elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:

@@ -424,7 +424,7 @@ class Responder:
         check = self._check(snapshot, policy, aside)
         noise = USUAL if header.dry_run else self._admitted_noise(task, study, snapshot.version, check)
         if header.step != "profile":
-            limits = noise.added_to(limits)
+            limits = replace(limits, more_noise=noise)
         key = sha256(canonical_json([RELEASE, self._site, essence(request) or task.request, limits]))
         is_kept = self._outbox.answer(key) is not None
         occasion = occasion_of(task, request, limits)
