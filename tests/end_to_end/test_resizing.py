@@ -144,6 +144,7 @@ def test_a_lost_machine_is_replaced_at_a_new_address_and_the_site_goes_on_sealin
             policy.write("[release]\nseal = true\n")
         client = stack.enter_context(Client(Path("ada"), patience_s=PATIENCE_S))
         machines.await_coordinators("c1", "c2", "c3")
+        machines.follow("fedeffect site policy --accept --home county")
         before, old = client.run(study, progress=False), Home(Path("c3")).credential()
         machines.kill("c3")
         shutil.rmtree("c3")

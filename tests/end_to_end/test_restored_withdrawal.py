@@ -96,7 +96,7 @@ def test_a_site_waits_for_a_person_after_a_restore_that_may_have_lost_its_withdr
     machines.follow("fedeffect coordinator backup --home c1 --out monday")
     machines.kill("county")
     shutil.copytree("county", "standby")
-    shutil.copytree("c1", "c1.old", ignore=shutil.ignore_patterns("data"))
+    shutil.copytree("c1", "c1.old", ignore=shutil.ignore_patterns("data", ".*"))
     machines.follow("fedeffect site withdraw --home county")
     machines.kill("c1")
     shutil.rmtree("c1")

@@ -99,6 +99,8 @@ def test_a_restore_keeps_each_batchs_noise_and_a_late_site_adds_a_batch(tmp_path
         fedeffect("coordinator", "restore", tmp_path / "backup", "--home", home)
         network.restart(coordinator)
         network.restart(late)
+        network.json("status")
+        fedeffect("site", "rejoin", "--home", network.home_of(late))  # it was off during the restore
 
         def batches(study, version):
             eventually(lambda: network.json("show", study)["versions"] >= version)
