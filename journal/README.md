@@ -249,4 +249,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [models-for-each-subgroup-column](models-for-each-subgroup-column.md) | Each subgroup's column gets models of its own (W72) |
 | [washouts-at-full-cost](washouts-at-full-cost.md) | A washout is charged as in 0.5.0 |
 | [subgroup-bridges](subgroup-bridges.md) | With proxies, each subgroup has bridges of its own (W53) |
-| [one-estimator](one-estimator.md) | Every outcome has shared models and the doubly robust score (W19, W40) |
+| [one-estimator](one-estimator.md) | Every outcome has shared models and the doubly robust score |

@@ -41,8 +41,18 @@ Every outcome goes through `modelled_means`, and every timed one through `RiskSc
 | Its own loss, at 80 sites of 100 | 0.007, 0.071, 87% | 0.008, 0.071, 93% | |
 | Earlier cases, at 80 sites of 150 | -0.001, 0.037, 97% | -0.001, 0.040, 100% | |
 
-**An allowance for bias of its own.** A further outcome now sends how far the weak terms and the balancing moved it. With that and its model, the eleven small harsh worlds went from 77% coverage to 91%, on 44 paired draws of [`harsh_secondary.py`](paths/harsh_secondary.py).
-Its error went from 1.80 of the oracle's standard errors to 1.62, and its width from 1.10 to 1.25 times the oracle's. The two changes were not measured apart.
+**An allowance for bias of its own.** A further outcome now sends how far the weak terms and the balancing moved it. These are the eleven small harsh worlds, with a coin as the main outcome, so that no term is sought for the outcome's sake. Cells are from [`harsh_secondary.py`](paths/harsh_secondary.py), in the oracle's standard errors.
+
+| | Draws | Error | Width | Coverage |
+|---|--:|--:|--:|--:|
+| 0.6.0 | 132 | 1.83 | 1.10 | 77% |
+| Its own model, with no allowance | 132 | | 1.02 | 77% |
+| **With the allowance** | 132 | 1.66 | 1.20 | 90% |
+| Also counting its own weak columns' move ([kept here](paths/weak-columns-of-further-outcomes.patch)), in two forms and with other noise | 132 | 1.67 | 1.21, 1.23 | 86%, 86% |
+| That, with twice the allowance | 132 | | 1.49 | 87% |
+| As the main outcome, on 0.6.0 and now | 44 | 1.42, 1.30 | 1.53, 1.55 | 95%, 98% |
+
+So no allowance reaches 93%: the misses are where the search found no trace. That needs the survey's waves and directions for each outcome, which was not built, and W40 stays open for it.
 
 **Terms of its own (W40).** A rule on three signs confounds a secondary outcome alone. Cells are its bias in standard errors, on 40 draws. As the main outcome it has 0.0 to 0.1.
 
@@ -86,7 +96,7 @@ These rounds open one total, and do not compare groups of sites. So a corrupt si
 
 ## Tests
 
-`tests/pooled/test_one_estimator.py` is new, and the expected failures of W19 and W40 now pass. W40's has 24 draws for 8, since a mean of 8 has a standard error of 0.16.
+`tests/pooled/test_one_estimator.py` is new, and the earlier expected failures of W19 and W40 now pass. The latter has 24 draws for 8, since a mean of 8 has a standard error of 0.16.
 
 | Test | Change |
 |---|---|

@@ -11,6 +11,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.planning import score_plan
 from tests.estimation.pipeline.test_noise import draft_of
+from tests.estimation.pipeline.wards import known
 from tests.pooled.hospitals import Hospitals, errors, width
 from tests.pooled.test_at_risk import after_earlier_bleeds
 from tests.scoring.worlds import plan_of, pooled, survival
@@ -140,3 +141,16 @@ def test_a_rare_outcomes_risks_have_less_noise_than_their_own_sums_and_say_so():
     spread = np.std([each.values for each in risks], axis=0).mean()
     assert spread < 0.85 * np.sqrt(draws[0].part("means 0.1").variances[2:4]).mean() / rows.rows
     assert spread == pytest.approx(np.sqrt([each.noise for each in risks]).mean(), rel=0.2)
+
+
+@known("W40: waves are sought for the treatment and the main outcome alone")
+def test_a_faint_wave_that_confounds_a_secondary_outcome_alone_is_adjusted_for():
+    def error(seed):
+        columns, rng = patients("continuous", 4000, seed), np.random.default_rng([seed, 1])
+        wave = np.sin(4 * columns["grip"] + 3 * columns["gait"])
+        columns["treated"] = 1.0 * (rng.random(4000) < expit(0.8 * columns["frailty"] + 0.12 * wave))
+        columns["y"] = 2 * wave + rng.normal(size=4000)
+        effect = run(columns, "continuous", "other", "y").estimate.secondary_outcomes["y"].effect
+        return effect.estimate / width(effect) * 3.92
+
+    assert np.mean([error(seed) for seed in range(8)]) < 0.5
