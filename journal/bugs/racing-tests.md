@@ -14,3 +14,10 @@ Its whole silence then counted at once, so it was offline from the first moment 
 `late_sites_only_add` now also needs a coordinator to have logged `plan discarded` for the study. So without a misfit it is as strict as S48, and with one it needs every earlier site, in every round of the new plan.
 
 **Probes.** The simulator's `Draws` left probes out of its check on batches, since they have no place in the ledger. It now checks that a probe is of one site, opens no count, and shows only noise. Two mutants show that it can fail.
+
+## Two faults that a changed seed showed
+
+Other changes moved the simulator's draws, and two sound tests then failed. Both were faults of the system.
+
+- **Sites that had left hid a narrow link.** The gauge counts a site's last gap for 20 s. Ten that had left while the link was sound outvoted the ten that stayed, so it read 0 for a delay of 2 s. It now also takes the median of those that stay. `test_sites_that_left_while_the_link_was_sound_do_not_hide_that_it_has_narrowed`.
+- **A series could be queued out of order.** Its members were checked together, and each took its place when its own check ended. Each now waits for the one before. `test_a_series_is_queued_in_order_and_in_a_few_syncs_of_slow_disks`.

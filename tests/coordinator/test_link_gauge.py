@@ -27,6 +27,17 @@ def test_sites_that_are_slow_to_poll_again_do_not_make_a_link_look_narrow(
     assert own.account(4).lag_s == pytest.approx(6, abs=0.05)
 
 
+def test_sites_that_left_while_the_link_was_sound_do_not_hide_that_it_has_narrowed(monkeypatch):
+    presence = Presence(lambda: 10, 0)
+    for at, sites in ((1, "abcdevwxyz"), (4, "abcde"), (7, "abcde")):
+        monkeypatch.setattr(waiting, "now", lambda at=at: at)
+        for site in sites:
+            with presence.polled(site, Poll(), at):
+                pass
+        presence.merge(dict.fromkeys("vwxyz", (0, Workload())), at + 0.1)
+    assert presence.link.worst_s(7) == 3
+
+
 @pytest.mark.parametrize(("sites", "gone"), [(5, 1), (7, 3)])
 def test_sites_behind_a_stalled_link_stay_excused_while_the_first_of_them_move(monkeypatch, sites, gone):
     presence = Presence(lambda: 1000, 0)

@@ -5,6 +5,7 @@ is the time that the link took over both.
 The constants are judgements; journal/narrow-links.md measures the rule.
 """
 
+from collections.abc import Container
 from statistics import median_low
 
 SPELL_S, FEWEST_SITES = 0.5, 5
@@ -15,13 +16,16 @@ FRESH_S = 10.0  # for which a reading excuses sites' silence
 
 
 class LinkGauge:
-    def __init__(self) -> None:
+    def __init__(self, elsewhere: Container[str] = ()) -> None:
+        """`elsewhere` has the sites that have left for another coordinator."""
+        self._elsewhere = elsewhere
         self._gaps: dict[str, tuple[float, float]] = {}
         """When each site was last timed, and its longest gap in that spell."""
         self._last_s = self._last_at = self._worst_s = self._worst_at = 0.0
 
     def note(self, site: str, gap_s: float, now: float) -> None:
-        """A reading is the median over sites. One that has just left still counts, with its last gap."""
+        """A reading is the median over sites. One that has just left still counts, with its last gap, but
+        cannot hide the delay of those that stay."""
         at, earlier_s = self._gaps.get(site, (now, 0.0))
         self._gaps[site] = now, max(gap_s, earlier_s) if at > self._last_at else gap_s
         if now - self._last_at < SPELL_S:
@@ -29,7 +33,10 @@ class LinkGauge:
         self._gaps = {name: gap for name, gap in self._gaps.items() if now - gap[0] < 2 * FRESH_S}
         if len(self._gaps) < FEWEST_SITES:
             return
-        self._last_s, self._last_at = median_low(gap_s for _, gap_s in self._gaps.values()), now
+        everyone = [gap_s for _, gap_s in self._gaps.values()]
+        staying = [gap_s for name, (_, gap_s) in self._gaps.items() if name not in self._elsewhere]
+        self._last_s = max(median_low(each) for each in (everyone, staying) if len(each) >= FEWEST_SITES)
+        self._last_at = now
         if self._last_s >= self.worst_s(now):
             self._worst_s, self._worst_at = self._last_s, now
 

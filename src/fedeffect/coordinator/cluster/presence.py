@@ -147,8 +147,10 @@ class Presence:
         be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
         self._stalled_at = -math.inf
-        self.link = LinkGauge()
-        self._gaps = LinkGauge()
+        self._elsewhere: set[str] = set()
+        """The sites that another coordinator has heard since this one did."""
+        self.link = LinkGauge(self._elsewhere)
+        self._gaps = LinkGauge(self._elsewhere)
         """It counts the sites' own delays too. One that most of them share excuses each."""
         self._started = self._first_served = now
         self._deaf = (now, now)
@@ -186,6 +188,7 @@ class Presence:
         queued = len(tasks["queued"])
         workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
         workload = replace(workload, machine=poll.node, lacking=tuple(tasks["lacking"]))
+        self._elsewhere.discard(site)
         self._hear(site, now, replace(workload, stands_by=poll.stands_by, kept_s=kept_s))
         with self.attending(site, now + self.hold_s):
             yield
@@ -301,6 +304,8 @@ class Presence:
         known = [then for then, each in machines if each.machine == workload.machine]
         known += [then for then, _ in machines[MOST_MACHINES - 1 :]]  # or it would be dropped, and yet echo
         if all(at > then for then in known) and not (machines and machines[0][0] - at >= ABANDONED_S):
+            if not machines or at > machines[0][0]:
+                self._elsewhere.add(site)
             self._hear(site, at, workload)
 
     def silent_s(self, site: str, now: float) -> float | None:

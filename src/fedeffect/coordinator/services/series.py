@@ -8,6 +8,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
+from itertools import pairwise
 
 import msgspec
 
@@ -15,7 +16,7 @@ from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.figures import of_counts, of_estimate
-from fedeffect.coordinator.services.studies import StudyService
+from fedeffect.coordinator.services.studies import StudyService, Turn
 from fedeffect.coordinator.state import records
 from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.exact.message import canonical_json, sha256
@@ -54,6 +55,12 @@ class _Listed(records.StoredRecord, frozen=True, kw_only=True):
     members: tuple[_Entry, ...]
 
 
+async def _turn(earlier: asyncio.Event, own: asyncio.Event) -> None:
+    """Members are checked together, and take their places in order."""
+    await earlier.wait()
+    own.set()
+
+
 class SeriesService:
     def __init__(self, components: Components, studies: StudyService) -> None:
         self._components, self._studies = components, studies
@@ -88,19 +95,24 @@ class SeriesService:
                 409, f"The key {submission.key!r} already names another series, {id}. Use a new key."
             )
         for page in pages(members, MEMBERS_AT_ONCE):
-            queueing = (self._queue(id, listed, member) for member in page)
+            placed = [asyncio.Event() for _ in range(len(page) + 1)]
+            placed[0].set()
+            turns = (partial(_turn, *pair) for pair in pairwise(placed))
+            queueing = (self._queue(id, listed, *each) for each in zip(page, turns, strict=True))
             for failure in filter(None, await asyncio.gather(*queueing, return_exceptions=True)):
                 raise failure
         return await self.show(id)
 
-    async def _queue(self, id: str, listed: _Listed, member: SeriesMember) -> None:
+    async def _queue(self, id: str, listed: _Listed, member: SeriesMember, turn: Turn) -> None:
         study = msgspec.to_builtins(member.study)
         one = study_api.Submission(key=_key(id, member.name), study=study, dry_run=listed.dry_run)
         try:
-            await self._studies.submit(listed.owner, one, id)
+            await self._studies.submit(listed.owner, one, id, turn)
         except Denied as error:
             rest = f"Series {id} is partly queued. Submit it again with the key {listed.key!r}."
             raise Denied(error.status, f"In {member.name!r}: {error} {rest}") from error
+        finally:
+            await turn()  # in case it took none
 
     async def show(self, id: str) -> study_api.Series:
         if (value := (view := await self._components.ledger_cache.sync()).get(SERIES + id)) is None:

@@ -1,7 +1,7 @@
 """What analysts can ask of a coordinator. Every answer comes from a view that a majority vouches for."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
 from functools import partial
@@ -52,6 +52,9 @@ class StudyLookup:
     shown: Stage
 
 
+Turn = Callable[[], Awaitable[None]]
+
+
 class StudyService:
     def __init__(self, components: Components, compute: Compute) -> None:
         self._components, self._ledger_cache, self._compute = components, components.ledger_cache, compute
@@ -61,13 +64,18 @@ class StudyService:
         )
 
     async def submit(
-        self, owner: str, submission: study_api.Submission, series: str | None = None
+        self,
+        owner: str,
+        submission: study_api.Submission,
+        series: str | None = None,
+        turn: Turn | None = None,
     ) -> StudyLookup:
+        """With a `turn`, it waits for that before it takes its place in the queue."""
         id = records.study_id(owner, submission.key)
         try:
             study = await self._compute.aside(owner, partial(parse_study, submission.study))
             if (await self._ledger_cache.sync()).get(records.STUDIES + id) is None:
-                await self.queue(id, owner, study, submission.dry_run, series)
+                await self.queue(id, owner, study, submission.dry_run, series, turn)
         except StudyError as error:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
@@ -260,11 +268,15 @@ class StudyService:
             question, entries, sites, declared, of_loading, columns.offered_to(question)
         )
 
-    async def queue(self, id: str, owner: str, study: Study, dry_run: bool, series: str | None) -> None:
+    async def queue(
+        self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, turn: Turn | None = None
+    ) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
         participants = self._ledger_cache.roster.participants(study.question())
         entries = await self.check(owner, study)
         guesses = await self._compute.aside(owner, self._guessing(study.question(), entries))
+        if turn:
+            await turn()
         owners = {other: line.owner for other, line in self._ledger_cache.pending.items()} | self._submitting
         owners.pop(id, None)
         rule = ANY_SITE if dry_run else study.coverage or EVERY_SITE
