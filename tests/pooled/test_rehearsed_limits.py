@@ -134,7 +134,8 @@ def test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients():
         headline = rehearsed(plan, Counted(rehearsal_layout(plan), []), is_whole=False).headline
         return min(headline.most_members, headline.score_furthest.min())
 
-    assert np.median([room(draw) for draw in range(5)]) > 300
+    rooms = [room(draw) for draw in range(5)]
+    assert rooms[0] > 300 and np.median(rooms) > 300
 
 
 def test_a_site_with_one_row_a_patient_has_no_noise_for_the_others_frequent_patients():

@@ -131,13 +131,14 @@ def test_blocks_and_threads_change_no_bit(world, clustered):
     assert (vector_of(plan, rows) == vector_of(plan, replace(rows, block_rows=177, threads=3))).all()
 
 
-def test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all():
+@pytest.mark.parametrize(("world", "spread"), [({"rate": 0.05}, 0.2), ({}, 0.5)])
+def test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all(world, spread):
     rng = np.random.default_rng(4)
-    rows = with_repeats(survival(rng, 600, rate=0.05, others=1)[0], rng)
+    rows = with_repeats(survival(rng, 600, others=1, **world)[0], rng)
     rows.propensity[:5] = 0.01 + 0.98 * ~rows.treated[:5]
     measure, block = plan_of(rows).measures()[-1], rows.block(0, rows.rows)
     weighted = WeightedRows.of(block, rows.predict(rows), "ate")
-    weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, 0.2, (len(WIDTHS), rows.rows))))
+    weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, spread, (len(WIDTHS), rows.rows))))
 
     hazards = HazardSums(weighted, block.at_risk)
     (everyone,) = hazards.of(measure, block.others[0], replace(weighted), None)

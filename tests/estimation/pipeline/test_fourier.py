@@ -85,7 +85,7 @@ def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
         covered = (low <= corner(a, b)) & (corner(a, b) <= high)
         assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
         widening.append(np.median((high - low)[beside]) / np.median((high - low)[a < -0.5]))
-    assert np.median(widening) > 1.3
+    assert widening[0] > 1.3 and np.median(widening) > 1.3
 
 
 def quick_sinusoid(draw):
