@@ -55,6 +55,11 @@ I did not try other priors, or a column that confounds elsewhere and not at thes
 I expected declarations to replace the checks that read names, such as that for a flag named for sex. With nothing declared, one of two things would follow: a women's hospital is refused, or an exclusion of zeros passes.
 So those rules stay, as the source of the draft's values. No kind of `accept` is about a flat table's meaning, so none went.
 
+## The checker of promises
+
+It compares what `show` returns with the stored estimate, less a list of fields that are outside the digest. `guesses` was not on that list, so four fault tests said that versions had changed.
+Guesses are stored once, in the study's record of submission, as its labels are. They are now on the list, and the checker also fails if two answers for one study differ in them.
+
 ## Tests
 
 `tests/dictionary/test_declarations.py` and `tests/end_to_end/test_declarations.py`. Six expected failures asked a check to tell two like tables apart. Each gave way to a test that the guess is listed, and that the declaration gives the right answer.

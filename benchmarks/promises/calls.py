@@ -44,6 +44,7 @@ OUTSIDE_THE_DIGEST = {
     "replicas",
     "extract_dates",
     "terms",
+    "guesses",
 }
 PINNED_TIMEOUT_S = 8.0
 HUNG_AFTER_S = 90.0

@@ -129,6 +129,9 @@ def versions_never_change(record: Record) -> Iterator[str]:
     for (study, _), shaped in missed.items():
         if len(shaped) > 1:
             yield f"{study} was published with each of {sorted(shaped)} as the sites that missed planning"
+    for study, sightings in record.sightings().items():
+        if len({seen.guesses for _, seen in sightings if seen.content}) > 1:
+            yield f"{study} was shown with different guesses, though they are stored when it is submitted"
     for (study, version), calls in forms.items():
         if len(calls) > 1:
             yield f"{study} version {version} differs in {' and '.join(map(record.when, calls.values()))}"

@@ -13,6 +13,8 @@ from typing import Any, Literal, Self
 import msgspec
 from msgspec.structs import replace
 
+from fedeffect.dictionary.guesses import ListedGuess
+
 FILE, EPISODES = "record.jsonl.gz", "faults.jsonl"
 LOGS = "logs"
 _DISCARDED = re.compile(rb'"event":"plan discarded".*?"study":"(\w+)"')
@@ -122,6 +124,7 @@ class Seen(Part, frozen=True):
     unsealed: tuple[str, ...] = ()
     version: int | None = None
     digest: str | None = None
+    guesses: tuple[ListedGuess, ...] = ()
     content: str | None = None
     progress: Standing | None = None
     counts: tuple[SiteEntry, ...] | None = None

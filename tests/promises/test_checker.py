@@ -36,6 +36,7 @@ from benchmarks.promises.record import (
     Transfer,
     read_lines,
 )
+from fedeffect.dictionary.guesses import ListedGuess
 
 ROWS = {"big": 7000, "mid": 2000, "small": 1000}
 TRUTH = [Counts(ROWS, {"old": {"big": 700, "mid": 200, "small": 100}})]
@@ -293,6 +294,10 @@ DOCTORED = [
     ("never_partial", change("early", lacks=("transfer",))),
     ("versions_never_change", change_seen("show late 1 b", digest="other")),
     ("versions_never_change", change_seen("show late 1 b", content="whole")),
+    (
+        "versions_never_change",
+        change_seen("show late 1 b", guesses=(ListedGuess(setting="row", sentence=""),)),
+    ),
     ("versions_never_change", change("estimate late 1 a", answer=Answer(file="other", content="early"))),
     ("late_sites_only_add", change("early", round="other")),
     ("late_sites_only_add", change("early", sites=(BIG, replace(MID, summary="other"), ABSENT))),

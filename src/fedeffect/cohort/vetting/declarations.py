@@ -40,7 +40,7 @@ def _check_rows(inquiry: Inquiry) -> None:
         repeated = inquiry.leading_patients(~first_rows(inquiry.table.keys(0, CHECKED_PATIENTS)))
         if is_enough(repeated, inquiry.limits, "repeated patients"):
             raise NotEstimable(
-                f"A row is declared to be a patient, but patients have several rows here. {_REMEDY}"
+                f"It is declared that a row is a patient, but patients have several rows here. {_REMEDY}"
             )
 
 
