@@ -101,9 +101,7 @@ def test_every_expected_failure_is_a_known_issue(expected_failures):
     assert expected_failures - {*named} == set()
 
 
-def test_the_readme_has_every_open_loss_wrong_answer_and_leak():
-    readme, known = (
-        set(re.findall(r"\b[LWK]\d+\b", (ROOT / page).read_text()))
-        for page in ("README.md", "docs/known-issues.md")
-    )
-    assert readme == known
+def test_the_readme_sums_up_the_known_issues_in_five_lines_with_no_ids():
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    assert 0 < section.count("\n- ") <= 5 and "(docs/known-issues.md)" in section
+    assert not re.search(r"\b[LWK]\d+\b", section)

@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug of release 0.3.0, for those that its fixes caused, and for some that were found in 0.4.0. The finders were models. A script that an entry names is the finder's own, and is not in
-this repository; the test is. The README's [known issues](../../README.md#known-issues) are those that are still open.
+this repository; the test is. The manual's [known issues](../../docs/known-issues.md) are those that are still open.
 An entry describes the release in which its bug was found. [What became of 0.4.0's known faults](../faults-of-0.4.0.md) has the later fixes and their tests.
 
 ## Lost or denied estimates, and changing coordinators
