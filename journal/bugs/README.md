@@ -1073,3 +1073,4 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [eased-check-of-what-sums-tell](eased-check-of-what-sums-tell.md) | The check of what the sums tell had stopped drawing noise |
 | [console-runs-another-study](console-runs-another-study.md) | The console ran, or named, a study other than the one asked |
 | [loose-expected-failures](loose-expected-failures.md) | Expected failures of estimates could never fail, and five checks had been eased |
+| [three-tests-that-noise-decided](three-tests-that-noise-decided.md) | Three tests that one draw of the noise decided (P42) |
