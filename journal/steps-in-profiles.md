@@ -34,6 +34,8 @@ Far higher odds and taller steps gave 2 more points at 3,000 rows, for 6% more w
 The allowance for detail beyond the features is three times the last octave's variance. In 2 of 160 draws of noise on a null effect, that octave had a variance by chance, and a curve was five times too wide.
 The allowance now fades unless that octave, or a coarser one of the same traits, is evident. Asking for the last octave alone cost 3 to 12 points of coverage at a corner.
 
+Such an octave still widened the fit's own variance. So one beyond the eighth order now pays four degrees of freedom for a variance of its own, and not two. Asking four of every octave took a faint ripple's coverage from 89% to 75%.
+
 ## What stays open
 
 - A step in two modifiers at once, such as old *and* frail, covers 67 to 85% beside its edge. Only its average over the second is sharp.

@@ -22,6 +22,8 @@ That of P15 asks for 0.4.0's error of 0.12, since its old limit of 0.2 took minu
 | `test_a_small_site_with_swapped_arms_is_allowed_for` | W2 |
 | `test_over_six_draws_the_small_sites_allow_for_it` and `test_in_every_draw_the_small_sites_own_intervals_allow_for_it` | W20, which is closed: 95% intervals miss one time in twenty |
 
+`test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows` had the same fault without the mark: it asked that 13 of 14 sites cover in one draw. It now asks for that share over six.
+
 W13 and W39 did not reproduce, and are closed too.
 
 ## Checks that 0.6.0 had eased

@@ -9,6 +9,7 @@ journal/pooled-profiles.md has the coverage and width that the constants give.
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,8 +21,10 @@ _ROUNDS, _STEPS = 2, 12
 _FOR_ESTIMATES: dict[Kind, float] = {"plain": 0.3, "bend": 0.1, "product": 0.1, "finer product": 0.0}
 _FOR_INTERVALS: dict[Kind, float] = {"plain": 0.0, "bend": 1.5, "product": 1.0, "finer product": 0.3}
 """By how many of its standard errors a kind's variance is raised."""
-_GROUP_TOLL = 2.0
-"""The degrees of freedom that a group smaller than a kind must pay for a variance of its own."""
+_GROUP_TOLL, _FINE_TOLL = 2.0, 4.0
+"""The degrees of freedom that a group smaller than a kind must pay for a variance of its own. The second is
+for an octave beyond `_COARSE_OCTAVES`, whose false alarm makes a curve several times as wide."""
+_COARSE_OCTAVES = 3  # which hold the first eight orders
 _STANDS_OUT = 9.0
 """The χ² at which a coefficient is as likely as not to be unlike the rest of its groups."""
 _UNSHRUNK, _INTERCEPT, _AT_FIRST, _LEAST = 1.0, 100.0, 0.01, 1e-12
@@ -220,6 +223,7 @@ class _Prior:
     """Those of the leading groups."""
     weights: Floats
     """(groups, coefficients): how much of each group's variance a coefficient has."""
+    tolls: Floats
     of_groups: Floats
     own: Floats
     may_stand_out: Floats
@@ -233,10 +237,13 @@ class _Prior:
         for at, feature in enumerate(features):
             for group, weight in _groups(feature).items():
                 groups.setdefault(group, np.zeros(len(features)))[at] = weight
-        weights = [each for group, each in groups.items() if group in kinds or np.count_nonzero(each) > 1]
-        table = floats(weights).reshape(len(weights), len(features))
+        kept = [group for group, each in groups.items() if group in kinds or np.count_nonzero(each) > 1]
+        table = floats([groups[group] for group in kept]).reshape(len(kept), len(features))
+        is_fine = [isinstance(group, _Octave) and group.number > _COARSE_OCTAVES for group in kept]
+        tolls = np.where(is_fine, _FINE_TOLL, _GROUP_TOLL)
+        tolls[: len(kinds)] = 0.0
         may_stand_out = floats([each.order == 1 for each in features])
-        return cls(kinds, table, np.full(len(weights), _AT_FIRST), np.zeros(len(features)), may_stand_out)
+        return cls(kinds, table, tolls, np.full(len(kept), _AT_FIRST), np.zeros(len(features)), may_stand_out)
 
     @property
     def variances(self) -> Floats:
@@ -248,8 +255,7 @@ class _Prior:
         squares, fall = evidence.learned(variances)
         determined = np.maximum(linalg.diagonal(fall), _LEAST)
         shares = self.weights * self.of_groups[:, None] / variances
-        tolls = _GROUP_TOLL * (np.arange(len(shares)) >= len(self.kinds))
-        growth = linalg.matvec(shares, squares) / (linalg.matvec(shares, determined) + tolls)
+        growth = linalg.matvec(shares, squares) / (linalg.matvec(shares, determined) + self.tolls)
 
         unshrunk_squares = variances * squares / (determined * determined)
         expected = np.maximum(variances / determined - self.own, _LEAST)
@@ -270,6 +276,11 @@ class _Prior:
         return variances + linalg.matvec(weights.T, errors * floats([by_kind[kind] for kind in self.kinds]))
 
 
+class _Octave(NamedTuple):
+    traits: Hashable
+    number: int
+
+
 def _groups(feature: Feature) -> dict[Hashable, float]:
     """Its kind and its traits have the spectrum of a jump. Each octave may hold a ripple."""
     weight = math.prod(shape.weight for shape in feature.shapes)
@@ -279,5 +290,5 @@ def _groups(feature: Feature) -> dict[Hashable, float]:
         (feature.kind == "plain", feature.traits): of_jump,
     }
     if feature.order > 2:
-        groups[feature.traits, (feature.order - 1).bit_length()] = weight
+        groups[_Octave(feature.traits, (feature.order - 1).bit_length())] = weight
     return groups

@@ -87,7 +87,8 @@ def _with_allowances(network: Network, site: str) -> Reading:
     """A site's own sums have no evidence of the models' bias, nor of what the outcome's bounds cut."""
     everyone = network.everyone
     further = network.lacking.at_site(site) if network.lacking else Weighed(np.zeros(2))
-    further = replace(further, allowances=further.allowances + everyone.by_cutting(network.plan.headline))
+    by_cutting = everyone.by_cutting(network.plan.headline).max()  # here the tail may be in either arm
+    further = replace(further, allowances=further.allowances + by_cutting)
     return widened(network.agreement.effects[site].with_bias_of(everyone), lambda _: further)
 
 
