@@ -2,12 +2,17 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from benchmarks.accuracy.omop.worlds import compiled
+from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
 from fedeffect.study.parse import parse_study, read_document
 from fedeffect.study.series import is_series, parse_series
 from fedeffect.synth import omop
 from tests.end_to_end.network import Network
+from tests.estimation.pipeline.wards import known
 
 ROOT = Path(__file__).parents[2]
 TREATMENTS = ("alfazide", "bravozide", "indiaparin", "untreated")
@@ -65,9 +70,13 @@ def test_a_second_question_with_other_drugs_and_outcomes_needs_nothing_at_any_ho
     assert hospitals_own(network) == untouched
 
 
-@pytest.mark.xfail(strict=False, reason="with weights for who stops in each arm, it is about 1.84")
-def test_the_ratio_on_treatment_has_a_narrow_interval(network):
-    assert width(example(network, "angioedema")["estimands"]["hazard_ratio"]) < 1.8
+@known("with weights for who stops in each arm, it is about 1.87")
+def test_the_ratio_on_treatment_has_a_narrow_interval(network, tmp_path):
+    document = read_document(ROOT / "examples/protocols/angioedema.toml")
+    cohorts = compiled(document, network.tables, tmp_path)
+    runs = (run_study(parse_study(document), cohorts, limits=Limits(secret=str(draw))) for draw in range(12))
+    ratios = [run.estimate.estimands.hazard_ratio for run in runs]
+    assert np.mean([ratio.high / ratio.low for ratio in ratios]) < 1.8
 
 
 def test_a_lagged_study_of_a_harmless_drug_finds_no_effect(network):
