@@ -1,3 +1,4 @@
+# Runs at commit d8bc480b.
 """W55: other corrections of the overfitted score, beside a cross-validated lasso on the pooled rows.
 
 Run from the project's root: python -m journal.paths.history_overlap_corrections

@@ -25,7 +25,7 @@ from fedeffect.messages.learner.sparse.request import (
 )
 from fedeffect.messages.sums import Total
 
-STEPS, _SMALL_STEPS = 10, 6
+STEPS, _SMALL_STEPS = 10, 5
 _MOST_LOST = 3  # rounds in which no total opened
 _LEAST_PATIENTS = 11
 _SURE = 4.0
