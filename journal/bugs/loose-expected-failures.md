@@ -35,3 +35,7 @@ W13 and W39 did not reproduce, and are closed too.
 | A replaced site's figures had to cover three draws of four | A further test asks for 90% of 30. In 30 draws of each of its six worlds, no figure covered fewer than 27 |
 | `test_a_late_third_site_may_lean_the_other_way_but_not_have_its_arms_swapped` lets a site stay in that treats the opposite patients | That is intended. Since 0.6.0 a contrary policy is refused only if the site's effect is contrary too, and the test has that case |
 | `tests/site/tables/test_layouts.py` compares old snapshots with ties sorted | That is intended. Earlier releases put one patient's rows in another order, and every row is still compared |
+
+## Marks with no `strict`
+
+Those were loose too, so `xfail_strict` is now set for the whole suite. The test of R17 then passed on 200 seeds, so it is an ordinary test. Why it no longer fails was not traced, so R17 stays listed.

@@ -69,10 +69,9 @@ def test_a_study_ends_as_it_would_have_with_everyone_present(name):
         simulate(lambda world: arrive_in_any_order(world, *WORLDS[name]), seed, sizes=(3,))
 
 
-@pytest.mark.xfail(reason="R17: a total that is opened again has more noise, and so a higher floor")
 def test_so_does_one_whose_sites_together_are_only_a_little_over_the_floor():
     rows = {f"s{n}": 12 for n in range(6)}
-    for seed in (40, 52, 67, 75, 97):  # those of the first hundred that showed it
+    for seed in (40, 52, 67, 75, 97):  # which once showed R17
         simulate(lambda world: arrive_in_any_order(world, rows, ANY, "published"), seed, sizes=(3,))
 
 
