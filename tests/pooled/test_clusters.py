@@ -107,7 +107,7 @@ def homes_that_differ_in_mortality(seed, spread, deaths=0.4, by_home=True):
     return width(Hospitals({"only": columns}).run(study).estimate.survival.restricted_mean) / pooled
 
 
-@pytest.mark.parametrize("spread", [0.0, 0.5])
-def test_deaths_that_go_together_in_a_cluster_widen_the_restricted_mean(spread):
+@pytest.mark.parametrize(("spread", "draws"), [(0.0, 60), (0.5, 4)])
+def test_deaths_that_go_together_in_a_cluster_widen_the_restricted_mean(spread, draws):
     """The case clustered_deaths_count_as_independent. Widths are over those from the pooled rows."""
-    assert 0.85 < np.mean([homes_that_differ_in_mortality(seed, spread) for seed in range(4)]) < 1.5
+    assert 0.85 < np.mean([homes_that_differ_in_mortality(seed, spread) for seed in range(draws)]) < 1.5
