@@ -22,7 +22,7 @@ _KEY = "sparse_model"
 _OVERFIT = 0.65
 """Taking so much of its optimism off a score's slope leaves the variance that is not chance's. It would be
 0.5 for a score with little chance in it, and 0.7 for one that is four fifths chance."""
-_OVERFIT_IF_SMALL = 0.35
+_OVERFIT_IF_SMALL = 0.27
 """A small study's score also misses some of the true variance: journal/small-omop-studies.md."""
 
 
