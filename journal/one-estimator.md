@@ -82,6 +82,22 @@ The secondary one's applied in none, since the shared slope stopped short of a c
 - **That noise for a usual patient hides one who has an event.** Those with events have unusual covariates, and one event told 0.24 where 0.11 was charged. A patient now counts for less in a fit if her columns are longer than usual, which bounds it.
 - **That a modelled outcome tells half as much of membership.** Its squares tell the rest, so the full charge stays, and its denominators have more noise.
 
+## What it costs
+
+The aim was that 80 outcomes cost at most 1.5 times one, and **it was missed.** These are core-seconds for one outcome and for 80, from single runs of `benchmarks.speed.outcomes` on a busy machine. Flat studies have four sites of 25,000 rows.
+
+| | 0.6.0 | Now | Bytes of Score for each outcome, before and now |
+|---|--:|--:|--:|
+| Binary, in one process | 3.6, 4.2 | 4.2, 6.4 | 185, 105 |
+| Continuous | 4.2, 7.0 | 3.3, 7.9 | 337, 265 |
+| Timed | 5.4, 10.4 | 4.6, 13.6 | 321, 305 |
+| OMOP, two sites of 40,000, with compiling | 11.1, 32.0 | 14.0, 26.1 | 556, 410 |
+| Timed, on real nodes | 9.2, 16.6 | 9.0, 25.8 | |
+| OMOP, four sites of 25,000, on real nodes | 18.2, 55.0 | 18.0, 47.3 | |
+
+Release 0.6.0 was on its cliff in one process, where Score took 19.2 core-seconds and now takes 6.1. Off the cliff it was cheaper than this.
+No part of the profile stands out now. Score spends about 0.5 µs on each row and timed outcome, in many small NumPy calls, so the next step is one kernel for all of a block's outcomes. A flat table's outcomes are also read again in every round.
+
 ## Privacy
 
 | Sum | A patient's bound | Noise | Charged |
