@@ -214,15 +214,6 @@ def test_a_cohort_is_wanted_for_as_long_as_its_study_has_tasks():
     assert not job.prepares
 
 
-def test_a_cohort_is_as_urgent_as_the_task_that_waits_for_it():
-    scheduler = Scheduler()
-    scheduler.update([task("a")], 0)
-    job = scheduler.take(0)
-    for round, need in enumerate(("spare", "blocking"), 1):
-        scheduler.update([replace(task("a", need=need), round=round)], round)
-        assert (job.is_spare, job.is_blocking) == (need == "spare", need == "blocking")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an analyst's long tasks pause together")
 def test_no_thread_is_idle_while_two_analysts_share_a_site():
     scheduler, in_hand, long = Scheduler(), [], [task(f"a{i}") for i in range(5)]

@@ -23,8 +23,6 @@ from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Literal, NamedTuple
 
-from msgspec.structs import replace
-
 from fedeffect.site.tasks.stopwatch import Stopwatch
 from fedeffect.wire.api import MAX_TASKS, Trouble
 from fedeffect.wire.committee import circumstances
@@ -111,7 +109,7 @@ class Job:
 
     @property
     def is_spare(self) -> bool:
-        return (self.task.late or self.task.need == "spare") and not self.overdue
+        return (self.task.late or self.task.need == "spare") and self.wanted and not self.overdue
 
     @property
     def is_blocking(self) -> bool:
@@ -186,11 +184,9 @@ class Scheduler:
                 job.state = "queued"
         for job in before.values():
             job.wanted, self._closed[job] = False, asked_at
-        listed = {job.task.study: job for job in self.jobs.values()}
-        for job in self._closed:
-            if successor := listed.get(job.task.study):  # which cannot begin until this one has ended
-                job.task = replace(job.task, need=successor.task.need, late=successor.task.late)
-                job.overdue, self._closed[job] = successor.overdue, asked_at
+        listed = {job.task.study for job in self.jobs.values()}
+        for job, listed_at in self._closed.items():
+            self._closed[job] = asked_at if job.task.study in listed else listed_at
             job.prepares = asked_at < self._closed[job] + UNLISTED_S
         self._closed = {job: at for job, at in self._closed.items() if job.state == "computing"}
         self._leads = {
