@@ -36,6 +36,12 @@ def read_profiles(path: Path, bundle: Bundle) -> pa.Table:
     parts = source.read(lambda parts: [_whole(part) for part in parts], keep_blank_rows=True)
     for column in sorted(source.problems.keys() & columns.needed):
         raise PredictionError(f"Column {column!r} of {path} {source.problems[column]}.")
+    for guess in source.guesses():  # a prediction has nowhere to list one
+        if guess.setting == "decimal" and guess.column in columns.needed:
+            raise PredictionError(
+                f"Column {guess.column!r} cannot be read, since its decimal mark is not certain. Write "
+                "numbers with a decimal point, and nothing between thousands."
+            )
     table = pa.concat_tables(parts, promote_options="default")
     for name in columns.coded.intersection(table.column_names) - columns.worded:
         digits = pa.array([FLAG_WORDS.get(cell, cell) for cell in table[name].to_pylist()], pa.string())
