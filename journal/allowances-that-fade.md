@@ -22,6 +22,9 @@ The third column also has a steeper grade for the shape, from 0.65 to 0.75, wher
 **Rotterdam is hardly narrowed, and I had expected that it would be.** In the wide draws the model finds about 165 of the 339 treated patients, with 0 to 6 controls among them. Noise of 4 cannot tell that from none,
 and true bars in 600 rows look just the same. So any rule that narrows one loses the other. The pooled interval is narrow there because it trusts its outcome model. What still varies between draws is whether the model finds those patients.
 
+Where practices choose the treatment, a tail of 100 to 400 patients is one to four choices, and was taken for a bar in nearly every draw. So the bound also fades in from 4 independent choices to 10, by the treatment's design effect.
+That mends `test_a_practices_own_covariates_do_not_destroy_overlap`, which failed in about half of the draws of noise, in 0.6.0 too.
+
 Not built: a sum of the predicted outcomes in each tail would make the bound one-sided where they are near 0 or 1, and about a third narrower.
 
 ## Values that the default bounds cut

@@ -20,17 +20,20 @@ _SMOOTH = np.array([[0.55], [0.65], [0.65]])
 _PILED = _SMOOTH + 0.15
 """The shares that each tail holds of the next wider one. Steep but smooth tails hold 0.5, 0.62 and 0.66."""
 _MANY_NOISES = 5.0
+_FEW_CHOICES, _MANY_CHOICES = 4.0, 10.0
+"""Independent choices of treatment. A few practices may all choose alike, however many their patients."""
 
 
-def barred_tails(tails: Noisy, chances: Floats, rows: float) -> Floats:
-    """(all tails but the widest, arms)."""
+def barred_tails(tails: Noisy, chances: Floats, rows: float, design_effect: float = 1.0) -> Floats:
+    """(all tails but the widest, arms). The `design_effect` is the treatment's, where clusters choose it."""
     unlikely = tails.values[UNLIKELY]
     few = EMPTY * unlikely + _SURELY_NOT * np.sqrt(tails.variances[AGAINST_ODDS]) + 1e-9
     # Noise can give a few patients any shape, so theirs must be beyond it.
     many = np.maximum(MOST_WITHOUT_CHOICE * rows, few)
     doubt = _MANY_NOISES * np.sqrt(tails.variances[UNLIKELY]) * (1 - ramp(unlikely, many / 2, many))
     shares = (unlikely - doubt)[:-1] / np.maximum(unlikely, few)[1:]
-    return emptiness(tails, chances) * ramp(shares, _SMOOTH, _PILED)
+    by_choices = ramp(unlikely[:-1] / design_effect, _FEW_CHOICES, _MANY_CHOICES)
+    return emptiness(tails, chances) * ramp(shares, _SMOOTH, _PILED) * by_choices
 
 
 def emptiness(tails: Noisy, chances: Floats) -> Floats:

@@ -179,7 +179,10 @@ class Reading:
     def _barred(self) -> Floats:
         tails = self.totals.part("tails")
         assert tails is not None
-        return barred_tails(tails, sealed.tail_chances(self.totals.plan), float(total(self.rows)))
+        design_effect = max((effect for _, effect in self.encoding.design_effects), default=1)
+        return barred_tails(
+            tails, sealed.tail_chances(self.totals.plan), float(total(self.rows)), design_effect
+        )
 
     def _barred_rows(self, in_tails: Floats) -> Floats:
         return floats((self._barred * in_tails).max(axis=0).clip(0.0))
