@@ -106,6 +106,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [noise](noise.md) | How does keyed noise hide one patient in every number of a summary? |
 | [privacy-budget](privacy-budget.md) | How is a campaign against one patient told from a busy week? |
 | [budget-disguises](budget-disguises.md) | Which disguised campaigns did the budget miss, and which still pass it? |
+| [budget-for-small-hospitals](budget-for-small-hospitals.md) | How does a small hospital answer a busy week with no person, and no patient moved? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
 | [hospital-stays](hospital-stays.md) | How are transfers, discharge and readmission read from OMOP tables? |

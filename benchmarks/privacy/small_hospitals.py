@@ -1,6 +1,6 @@
 """What a hospital's privacy budget does with ordinary work, and what its checks cost.
 
-    python -m benchmarks.privacy.small_hospitals week | screen | flat | large
+    python -m benchmarks.privacy.small_hospitals week | screen | flat | large | accuracy
 
 Each study is put to the site's own budget, and charged what a real summary of its kind costs.
 """
@@ -28,6 +28,7 @@ from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.cost import DRY_RUN, Cost, expected_cost, noise_and_cost
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.access.verdict import Cohorts
@@ -39,6 +40,7 @@ from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.parse import parse_study
 from fedeffect.study.table import Table
 from fedeffect.synth import omop
+from fedeffect.synth.omop.truth import true_effects
 
 PAIRS = sorted(combinations(omop.DIABETES_DRUGS, 2), key=lambda pair: pair[::-1])
 SETTINGS: dict[str, list[Any]] = {
@@ -221,6 +223,33 @@ def flat(seed: int) -> None:
 def large(rows: int) -> None:
     """The same week at a large hospital."""
     print(replayed(_flat_week(rows, 0.3, 0)))
+
+
+@main.command()
+@click.option("--worlds", default=12)
+@click.option("--outcome", default="heart_failure")
+def accuracy(worlds: int, outcome: str) -> None:
+    """What more noise costs a study of 12,000 patients at three hospitals, in points of risk."""
+    question, choices = omop_question(PAIRS[0], outcome), ((1, 1), (1, 16), (16, 16))
+    errors, widths = np.zeros((2, worlds, len(choices)))
+    for seed in range(worlds):
+        network = omop.make_network([5000] * 3, seed + 1, share=0.9, events=30, treatments=PAIRS[0])
+        truth = true_effects(network, omop.Question(*PAIRS[0], outcome)).effect().difference
+        with tempfile.TemporaryDirectory() as scratch:
+            omop.write(network, cdm := Path(scratch, "cdm"))
+            folders = {site.name: Path(tempfile.mkdtemp(dir=scratch)) for site in network.sites}
+            tables = {site: finder(cdm / site, each)(design_of(question)) for site, each in folders.items()}
+            for at, noise in enumerate(choices):
+                found = run_study(question, tables, limits=Limits(more_noise=noise)).estimate.effect
+                errors[seed, at], widths[seed, at] = (
+                    100 * (found.estimate - truth),
+                    100 * (found.high - found.low),
+                )
+    for noise, error, width in zip(choices, errors.T, widths.T, strict=True):
+        print(
+            f"{noise}: bias {error.mean():.3f}, error {np.sqrt(np.mean(error**2)):.3f}, "
+            f"width {width.mean():.3f}, {np.count_nonzero(np.abs(error) < width / 2)} of {worlds} cover"
+        )
 
 
 if __name__ == "__main__":

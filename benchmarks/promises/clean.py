@@ -50,10 +50,7 @@ def audit_bytes(bundle: bytes, tables: Path) -> Audited:
             found = audit(Path(file.name))
         except AuditError as error:
             return Audited(file=sha256(bundle), error=str(error))
-    due = {
-        site: _summary(found.request, site, tables, seals=is_sealed(summary))
-        for site, summary in found.summaries.items()
-    }
+    due = {site: _summary(found.request, site, tables, summary) for site, summary in found.summaries.items()}
     sealed = tuple(due[site] for site, summary in found.summaries.items() if is_sealed(summary))
     return Audited(
         file=sha256(bundle),
@@ -71,9 +68,11 @@ def _table(folder: Path, site: str) -> Snapshot:
     return Snapshots(snapshots, Source(path=str(folder.absolute() / f"{site}.parquet"))).current()
 
 
-def _summary(request: Message, site: str, tables: Path, seals: bool) -> str:
+def _summary(request: Message, site: str, tables: Path, sent: Message) -> str:
+    """Of what was `sent`, it reads only whether it is sealed, and whether the budget raised its noise."""
+    seals, more_noise = is_sealed(sent), tuple(sent.arrays["more_noise"].tolist())
     table, release = _table(tables, site), replace(open_policy().release, seal=seals, site_secret=True)
-    limits = release.limits(table.version, secret_of(site))
+    limits = replace(release.limits(table.version, secret_of(site)), more_noise=more_noise)
     if seals:
         limits = replace(limits, seating=(tables / _SEATING).read_text())
     with TemporaryDirectory() as scratch:

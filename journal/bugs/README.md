@@ -213,6 +213,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [both-revisions-named-refused](both-revisions-named-refused.md) | A site with ICD-9 years was refused though the study named both revisions |
 | [budget-blind-spots](budget-blind-spots.md) | Some campaigns pass the privacy budget |
 | [budget-check-outgrows-memory](budget-check-outgrows-memory.md) | The budget's check outgrew a site's memory |
+| [budget-held-pairs-for-false-reasons](budget-held-pairs-for-false-reasons.md) | The budget held plain drug pairs at large hospitals |
 | [budget-held-studies-for-a-rare-disposition](budget-held-studies-for-a-rare-disposition.md) | The budget held honest studies of death where one patient had a rare disposition |
 | [called-off-newcomer-gets-a-vote](called-off-newcomer-gets-a-vote.md) | A newcomer that was called off could still get a vote, with no address |
 | [calls-wait-for-a-pause](calls-wait-for-a-pause.md) | Calls can wait over 0.5 s for a paused coordinator: still open |

@@ -7,7 +7,10 @@ import pytest
 
 from fedeffect.cohort.profile.tallying import descriptions
 from fedeffect.disclosure.sealing.totals import totals_of
+from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.messages.sealed import protection_in
 from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.catalogue import offer
@@ -61,6 +64,20 @@ def test_whether_a_study_is_held_does_not_give_a_patients_value():
 @wards.known("K20: a sealed sum with under 11 of the site's patients is not charged")
 def test_studies_with_one_patient_alone_in_an_arm_are_held():
     assert answered(in_turn({"treatment": "n = 17"})[:20]) <= 8
+
+
+@wards.known("K6: a study's `noise` reaches only Score, but lowers the charge for every round")
+def test_fitting_rounds_have_the_noise_that_they_are_charged_for():
+    scales = set()
+
+    def noting(ask, *sites):
+        replies = [*map(ask, *sites)]
+        if header_of(Message.decode(ask.args[0])).step == "learn":
+            scales.update(protection_in(Message.decode(each)).noise_scale for each in replies)
+        return replies
+
+    wards.run(wards.wards(500), {"mapper": noting}, noise=4)
+    assert min(scales) >= 2
 
 
 @wards.known("K21: the counts of attrition take all of a patient's rows")

@@ -64,3 +64,11 @@ def test_a_shared_washout_tells_no_more_than_nine_studies_with_the_usual_noise(t
     ]
     assert len(shares) < 96
     assert 1 / sum(shares[::2]) + 1 / sum(shares[1::2]) >= 1 / 5 + 1 / 4
+
+
+def test_sparing_an_outcome_tells_no_more_of_it_than_eight_studies_with_the_usual_noise(tmp_path):
+    """Membership would stop such studies after eight, when the outcome is at half of the limit."""
+    noises = [*omop.noises(omop.hospital(300, omop.DRUGS[:2]), omop.CAMPAIGNS["one pair"] * 12, tmp_path, 17)]
+    shares = [1 / each.on_outcomes for each in noises]
+    assert 8 < len(shares) < 96
+    assert 1 / sum(shares[::2]) + 1 / sum(shares[1::2]) >= 1 / 4 + 1 / 4

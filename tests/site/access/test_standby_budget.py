@@ -10,6 +10,7 @@ from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.more_noise import MoreNoise
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
+from fedeffect.study.model import Study
 from fedeffect.wire import site_api
 from tests.site.access.test_budget import answered
 from tests.site.harness import question
@@ -36,10 +37,12 @@ def test_a_machine_that_has_taken_over_holds_no_study_that_the_other_would_have_
 
 
 def test_a_standby_charges_a_study_at_the_noise_that_it_had():
+    told_question = msgspec.convert(msgspec.to_builtins(question()), Study).question()
     main, standby, noise = Database(":memory:"), Database(":memory:"), MoreNoise(2, 8)
     Budget(main).charge("key", "ann", question(), Cost(**COST), Policy(), noise)
     Budget(standby).recover(
         [msgspec.structs.replace(estimate("one", question()), more_noise=noise)], Policy()
     )
+    assert Budget(standby).noise_of(told_question, "any table") == noise
     lost, kept = (spending.read(each.value("SELECT question FROM spending"), 0) for each in (standby, main))
     assert lost.cost == kept.cost == noise.lowers(charged(question(), Cost(**COST)))

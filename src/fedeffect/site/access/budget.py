@@ -67,8 +67,9 @@ class Budget:
         """Answers that are being computed."""
 
     def noise_of(self, question: Question, version: str) -> MoreNoise | None:
-        """That with which the question was admitted, on this version of the table."""
-        query = "SELECT on_outcomes, on_the_rest FROM admissions WHERE fitting = ? AND version = ? AND at > ?"
+        """That with which the question was admitted, on this version of the table or by a lost record."""
+        query = "SELECT on_outcomes, on_the_rest FROM admissions WHERE fitting = ? AND version IN (?, '') "
+        query += "AND at > ? ORDER BY version DESC"
         rows = self._database.rows(query, _fitting_key(question), version, time.time() - WINDOW_S)
         return MoreNoise(*rows[0]) if rows else None
 
@@ -215,6 +216,10 @@ class Budget:
             if each.cost:
                 noise = MoreNoise(*each.more_noise)
                 asked = _sums(question, msgspec.convert(each.cost, Cost), policy, noise)
+                row = _fitting_key(question), *noise, each.study, each.analyst, each.submitted
+                self._database.change(
+                    "REPLACE INTO admissions VALUES (?, '', ?, ?, ?, ?, ?, NULL)", *row, durable=False
+                )
             elif each.answer == "refusal":
                 asked = _of_a_refusal(question, policy)
             key = sha256(canonical_json(["recovered", each.analyst, each.answer, question]))

@@ -95,8 +95,8 @@ class PatientSets:
             is_new = places == np.searchsorted(self._keys, keys, "right")
             if is_new.any():
                 first = len(self._keys)
-                self._numbers = np.insert(self._numbers, places[is_new], first + np.arange(is_new.sum()))
-                self._keys = np.insert(self._keys, places[is_new], keys[is_new])
+                numbers = np.insert(self._numbers, places[is_new], first + np.arange(is_new.sum()))
+                self._numbers, self._keys = numbers, np.insert(self._keys, places[is_new], keys[is_new])
             return self._numbers[places + is_new.cumsum() - is_new]
 
     def add(self, patients: Indices) -> int:
@@ -114,14 +114,14 @@ class PatientSets:
             split = np.flatnonzero((inside > 0) & (inside < sizes))
             renamed = np.arange(len(sizes), dtype=np.int32)
             renamed[split] = len(sizes) + np.arange(len(split))
-            self._cell_of[patients] = renamed[theirs]
             sizes = np.r_[sizes, inside[split]]
             sizes[split] -= inside[split]
             bits = np.pad(np.r_[bits, bits[split]], ((0, 0), (0, int(place % 8 == 0))))
             bits[renamed[touched], place // 8] |= 128 >> place % 8
             overlaps = np.pad(overlaps, (0, 1))
             overlaps[place] = overlaps[:, place] = np.r_[shared, len(patients)]
-            self.cells = Cells(sizes, bits, overlaps)
+            # These come last, so that running out of memory changes nothing.
+            self._cell_of[patients], self.cells = renamed[theirs], Cells(sizes, bits, overlaps)
             return place
 
     def note_work(self, seconds: float) -> None:
@@ -146,8 +146,11 @@ class PatientSets:
         """Those whom no set has had form a new cell."""
         if (new := patients - len(self._cell_of)) > 0:
             sizes, bits, overlaps = self.cells
-            self._cell_of = np.r_[self._cell_of, np.full(new, len(sizes), np.int32)]
-            self.cells = Cells(np.r_[sizes, new], np.pad(bits, ((0, 1), (0, 0))), overlaps)
+            cell_of = np.r_[self._cell_of, np.full(new, len(sizes), np.int32)]
+            self._cell_of, self.cells = (
+                cell_of,
+                Cells(np.r_[sizes, new], np.pad(bits, ((0, 1), (0, 0))), overlaps),
+            )
 
 
 def _is_overgrown(cells: Cells, named: dict[str, Movers | None]) -> bool:

@@ -123,7 +123,7 @@ class Approval(_Section, frozen=True):
     hold: bool = False
     trusted: tuple[str, ...] = ()
     budget: Annotated[float, Meta(gt=0)] = 4.0
-    """The squared z-score up to which an analyst's studies may tell one patient's value; see `budget.py`."""
+    """The squared z-score up to which an analyst's studies may tell one patient's value; see `verdict.py`."""
 
     def holds(self, analyst: str) -> bool:
         return self.hold and analyst not in self.trusted
@@ -235,7 +235,7 @@ barred_concepts = []  # no study reads a record of these concepts, or of their d
 [approval]
 hold = false         # true: each study waits for `fedeffect site approve`
 trusted = []         # analysts whose studies never wait
-budget = 4           # a study waits if its analyst's recent studies single out a patient further than this
+budget = 4           # how far an analyst's recent studies may single out a patient
 
 [resources]
 cores = 2

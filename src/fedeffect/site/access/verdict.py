@@ -11,7 +11,6 @@ That reads no outcome. A person is asked only if it is how a study reads its col
 
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from functools import cache
 from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
@@ -21,7 +20,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.exposure import Exposure, Exposures, Reading
 from fedeffect.site.access.groups import Asked, Sums
 from fedeffect.site.access.influence import Column
-from fedeffect.site.access.more_noise import MULTIPLES, USUAL, MoreNoise, in_outcomes
+from fedeffect.site.access.more_noise import CHOICES, MULTIPLES, USUAL, MoreNoise, in_outcomes
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
 from fedeffect.study.model import Question
@@ -82,6 +81,8 @@ class _Limit(NamedTuple):
     """Whether more noise makes it last."""
     of_outcomes: float
     """The share of the study's cost that is in the sums of outcomes."""
+    of_dearest: float
+    """The dearest outcome's cost, as a share of the dearest column's."""
 
     @property
     def most(self) -> float:
@@ -95,11 +96,13 @@ class _Limit(NamedTuple):
     def is_spared(self, noise: MoreNoise, *, by_design: bool) -> bool:
         """Whether the study takes no more than its share of what any patient has left."""
         is_outcome, cost = self.of_outcomes > 0.5, self._cost(noise)
-        free = self.budget * (_FREE_OF_OUTCOME if is_outcome else _FREE)
+        # The dearest column stops a campaign first. To spare an outcome must take it no further than that.
+        part = self.of_dearest if is_outcome and noise not in (USUAL, CHOICES[-1]) else 1
+        free = part * self.budget * (_FREE_OF_OUTCOME if is_outcome else _FREE)
         share = _SHARES[noise.on_outcomes if is_outcome else noise.on_the_rest]
         regression = self.exposure.by_design if by_design else self.exposure.not_aimed
         before, after = regression.above(free, 0), regression.above(free, cost)
-        room = np.maximum(share * (_USABLE * self.most - before), self.no_rise * cost)
+        room = np.maximum(share * (part * _USABLE * self.most - before), self.no_rise * cost)
         return bool(np.all(after <= np.maximum(before + room, free)))
 
     def is_passed(self, noise: MoreNoise, *, by_design: bool) -> bool:
@@ -152,21 +155,20 @@ def _near_limits(
 ) -> Iterator[_Limit]:
     exposures, budget = Exposures(sets, policy.release.min_cell), policy.approval.budget
     linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
-
-    @cache
-    def of_outcomes() -> dict[str, float]:
-        if not isinstance(asked := new.asked, Sums):
-            return {}
-        return Sums(asked.question, in_outcomes(asked.cost)).columns
-
+    asked = new.asked
+    outcomes = Sums(asked.question, in_outcomes(asked.cost)).columns if isinstance(asked, Sums) else {}
+    of_dearest = max(outcomes.values(), default=0.0) / max(asked.columns.values(), default=1.0)
     for name, cost in sorted(new.asked.columns.items()):
+        is_outcome = outcomes.get(name, 0.0) > cost / 2
         column = table.column(name) if isinstance(table, Cohorts) else Column(table, name)
         theirs = linked(name) if linked else ((at, column) for at in range(len(recent)))
         pooled = [(recent[at], its) for at, its in theirs if its.name in recent[at].asked.columns]
         own = [each for each in pooled if each[0].analyst == new.analyst]
         for whose, past in [(new.analyst, own), (None, pooled)][: 1 + (len(pooled) > len(own))]:
             is_shared_out = not whose or len(past) >= _LONG
-            near = budget * (_FREE if is_shared_out else 1)
+            near = budget * (
+                min(_FREE, _FREE_OF_OUTCOME * of_dearest if is_outcome else 1) if is_shared_out else 1
+            )
             seen, found = looks.get((whose, name), (set(), 0.0))
             # Exposure is at most the sum of the costs, so nothing is read until that comes near the limit.
             since = sum(each.asked.columns[its.name] for each, its in past if each.key not in seen)
@@ -177,7 +179,7 @@ def _near_limits(
             looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
             if found > near:
                 yield _Limit(
-                    exposure, budget, whose is None, is_shared_out, of_outcomes().get(name, 0.0) / cost
+                    exposure, budget, whose is None, is_shared_out, outcomes.get(name, 0.0) / cost, of_dearest
                 )
 
 
