@@ -2,10 +2,33 @@
 
 import numpy as np
 
+from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
+from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.wards import known
+from tests.omop import records as cdm
 from tests.sparse import network
 from tests.sparse.test_stage import make, scores_of
+
+
+def with_rare_confounders(seed):
+    """The drug does nothing. Each of 2,000 codes is had by about 1% of 1,500 patients, and sways both."""
+    rng, database = np.random.default_rng(seed), cdm.Database()
+    has = rng.random((1500, 2000)) < 0.01
+    for person, sickness in enumerate(has @ (0.25 * (-1) ** np.arange(2000))):
+        drug = cdm.TARGET if rng.logistic() < 0.8 * sickness else cdm.COMPARATOR
+        database.patient(person, (drug, 0), (cdm.BLEED, 1 + rng.exponential(500 * np.exp(-0.7 * sickness))))
+        database.rows["condition_occurrence"] += [
+            (person, 1000 + int(at), -99) for at in np.flatnonzero(has[person])
+        ]
+    return database
+
+
+@known("W3: a code that a few dozen patients have cannot be learned")
+def test_a_small_cohorts_interval_allows_for_thousands_of_rare_confounders(tmp_path):
+    tables = (cdm.compiled(with_rare_confounders(seed), tmp_path) for seed in range(3))
+    effects = [run_study(parse_study(cdm.STUDY), {"only": table}).estimate.effect for table in tables]
+    assert sum(effect.low < 0 < effect.high for effect in effects) >= 2
 
 
 @known("W54: only the first step's sums are compared between groups")
