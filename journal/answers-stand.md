@@ -39,6 +39,31 @@ A subgroup is a misfit only if its rows call for a limit that is 12% above the p
 I did not use the standing profiles for this. They bound a subgroup in the whole table, not in the cohort, and an OMOP site registers nothing of either.
 An absent OMOP site was taken to be of the mean size. It is now sized by its registered people.
 
+## Checked on fresh draws
+
+`python -m benchmarks.accuracy.late` discards no plan, so these are the figures with no second chance. The whole plan is what 0.6.0 gave such a study, by planning again.
+Moves and biases are in the whole plan's standard errors. The OMOP draws are ones that I had not tuned on.
+
+| World, draws | Late | Move | Bias; the whole plan's | Cover; the whole plan's | Width | Draws with a misfit |
+|---|--:|--:|--:|--:|--:|---|
+| Outside OMOP, 24 | 15% | -0.05 | -0.12; -0.07 | 97%; 97% | 1.03 | 10, `subgroups` |
+| | 50% | 0.05 | -0.02; -0.07 | 96%; 97% | 1.07 | 24, `size` |
+| The same with a sixth of the patients, 24 | 15% | 0.04 | 0.50; 0.46 | 91%; 93% | 1.03 | 23, `subgroups` |
+| | 50% | -0.04 | 0.42; 0.46 | 92%; 93% | 1.07 | 24, mostly `size` |
+| The same on treatment, 12 | 15% | 0.03 | -0.08; -0.11 | 93%; 93% | 1.02 | 12, `subgroups` |
+| | 50% | 0.06 | -0.05; -0.11 | 97%; 93% | 1.10 | 12, `size` |
+| Synthetic OMOP, 40 sites, 2 | 8% | 0.05 | 0.22; 0.16 | 93%; 91% | 1.02 | 0 |
+| Flat, where the late site has a rule and a ward of its own, 12 | 15% | 0.04 | 0.12; 0.08 | 100%; 100% | 1.00 | 0 |
+| | 40% | -0.07 | 0.06; 0.12 | 92%; 92% | 1.02 | 0 |
+| Flat `meridian`, 4 | 13% | 0.06 | -0.51; -0.57 | 98%; 96% | 1.04 | 0 |
+
+Moves are good to 0.03 to 0.06, but for the row of two draws. Intervals are 2 to 4% wider at 15% late in the OMOP worlds, and up to 10% at half, which is more than the room explains. I did not find the rest.
+
+The outside world's late site still causes a new plan, since it treats far more of its old patients. The controls' usual weight in that subgroup is then a quarter higher, which room for more rows does not cover.
+With no new plan the subgroup moved by 0.04 (give or take 0.08) in 8 draws, and by 0.17 (0.14) in 16 small ones. That is too little evidence to loosen the rule.
+
+Two of [the six scripts](bugs/late-centre-skews-effect-on-treated.md) were at hand, and pass on three seeds with their controls. `test_misfits.py` has the bounds, follow-up and units of three others, and the flat world above stands for the secondary outcome's.
+
 ## One way to plan again
 
 0.6.0 had four routes: a second plan for a quarter of the patients, the way back from that to the first answers, a discarded plan, and a revision. The first two are gone, with the file of envelopes that the way back needed.
