@@ -251,3 +251,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [washouts-at-full-cost](washouts-at-full-cost.md) | A washout is charged as in 0.5.0 |
 | [subgroup-bridges](subgroup-bridges.md) | With proxies, each subgroup has bridges of its own (W53) |
 | [one-estimator](one-estimator.md) | Every outcome has shared models and the doubly robust score |
+| [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md) | Every check that was weakened or replaced since 0.6.0, with a reviewer's verdict |

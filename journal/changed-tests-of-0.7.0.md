@@ -1,0 +1,105 @@
+# The checks that changed on the way to 0.7.0
+
+A test may go only with its code, or for a successor as strict. So a reviewer who wrote none of the changes read each removed or changed line of `tests` and `benchmarks` since 0.6.0 (`d8bc480b`), except the fixtures.
+Doubtful old tests were run again on the new code. "Ran" marks those, and every other verdict comes from reading. Renames and moved imports are left out.
+
+## Weaker than in 0.6.0
+
+| Check | What changed | State |
+|---|---|---|
+| `test_a_year_of_monthly_rows_of_the_same_patients_is_read` | A measurement now differs each month. Ran: the old rows, which differ only in their events, are refused | Sound data that 0.6.0 read. The old rows are back, as an expected failure of R23 |
+| `test_like_rows_with_events_of_their_own_are_no_second_export` | Its four sound cases now expect a refusal, and then `accept`. Ran: all four are refused | The same. It is the price of W68, and has an upgrade step |
+| `test_records_that_the_table_has_stop_nothing` | The backup no longer has corrected records. Ran: a whole backup with a tenth corrected is refused, in all nine places | The same, as the price of W73. The old case is back, as an expected failure |
+| `test_an_outcome_that_one_patient_has_had_may_be_studied_for_each_estimand` | It passed, and is now an expected failure of R8 | The site sits out of the last of one analyst's nine ordinary studies. Release 0.6.0 answered all, with decoys |
+| `test_a_few_patients_with_very_many_rows_count_in_full`, with two patients | An expected failure now passes with a stated limit and `mu = 1000`. Ran: at the default noise its median error is 0.049, against a tolerance of 0.007 | It shows that the bias is gone, and nothing about a default study. No passing check was lost |
+| `test_separation_in_both_models_gives_the_right_effect_for_every_population` | One draw's limits on width became the median of three. Ran: the old form fails in one world | The test is weaker, but the product is not: that world exceeded its limit in 13 of 100 draws, and in 14 on 0.6.0. The old limit is P42's expected failure |
+| `test_a_harmless_lab_costs_nothing_on_average_with_every_allowance_in_place` | A pair in which only one study names the outlying site is compared without that site. Ran: the old form fails, with 1.41 for 1.35 | The limits are the same, but the one pair that failed has other data |
+| `test_no_call_waits_half_a_second_for_a_paused_coordinator` | It became a benchmark | Its mark was not strict, so it could never fail. Nothing in the tests checks that goal |
+
+## Weaker, and restored
+
+Each was run, and passes.
+
+| Check | What had happened |
+|---|---|
+| `test_patients_who_are_kept_only_for_another_outcome_add_no_imbalance`, `test_trimming_lessens_the_imbalance` | New tests overwrote their file. They are now in `tests/sparse/test_balance_of_the_cohort.py` |
+| `test_intervals_widen_at_a_jump_and_so_cover_beside_it` | One draw's ratio became the median of four. It now asks for both |
+| `test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients` | The same, with five |
+| `test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all` | It had rarer events and evener weights. It now has both worlds |
+
+The second and third rest on one draw, as they did in 0.6.0, so new noise can fail them by chance.
+
+## Replaced
+
+| Check | Verdict |
+|---|---|
+| **Decisions** | |
+| The outside case `queue_and_restore` | It fails as L1's fix requires. The simulated successors check only the doubt, and not the queue or the open studies. Ran: with `site rejoin` for `e`, 10 s after the network serves, the whole case passes |
+| The outside case `new_authority_revives_old_decisions` | It fails as L12's fix requires. Only a unit test in `test_book.py` has an earlier authority's entries. Ran: with `site policy --accept` after the bar is lifted, the whole case passes |
+| `decision_scenario.py` and its mutants | As strict, or stricter: only `accept` lifts a bar, drafts are put back, and needless doubts are sought after each orderly restore. `misdate` went with the dates |
+| Tests that gained `site rejoin` or `--accept`, or that keep a node running through a restore | Required by L1 and L12. Ran: the old forms of three in `test_decisions.py` fail. One of those no longer asserts that there is no doubt |
+| `tests/site/decisions` | Lifting by an edit went with its code. The successors also assert that the bar holds until it is accepted |
+| `SAME_PROTOCOL`, the pinned bytes and the hashes of the frozen methods | They follow the new method, protocol and package |
+| **Scheduling** | |
+| The outside case `first_plan_loses_envelopes` | It needs a second plan that no longer begins. The successor has the same sites and faults, and the same assertion as the test before it |
+| Tests of a second plan for a large late site, and of the way back from it | They went with that code. The successors have the same faults and tighter times |
+| `test_after_an_outage_the_backlog_keeps_to_its_places` | As strict. Its late site is now one that needs a plan, and a study that went back to the queue is not counted as running. Ran: with the old site nothing is planned again |
+| `subgroups` and `events` in `test_misfits.py`, and the misfit `histories` | Required, since the plan now has room. The successors check the figures. They have larger sites, and a late age of 76 for 78 |
+| A proxy that restarts | The test was wrong. Its outage is now always longer, and a client is excused only during it and for 2 s after. No other fault has that kind |
+| A proxy that hangs | As strict: it waits for the second attempt |
+| The narrow link | Its test is unchanged |
+| The outside rule S48 | It forbade what the manual allows. `late_sites_only_add` is stricter than it was. It asks for a discarded plan once for each study, and only where the logs were kept |
+| **The budget** | |
+| `nemesis.py` sets `hold = true` | Needed to keep held studies in the run, and its limit is unchanged. No fault test is aimed at a site that sits out or raises its noise |
+| The audit in `benchmarks/promises/clean.py` | It takes a site's raised noise from the summary that it checks. The bytes must still match, but it cannot tell whether the rise was due |
+| `test_decoys.py`, and the standby's test of decoys | They went with their code |
+| The washout with several outcomes, and that of `test_true_costs.py` | Stricter: 7 studies for 15, and the limit itself for 1.2 times it |
+| The shared washout | As strict for membership, by another measure: the precision of nine studies, in place of nine studies |
+| A held study that now sits out | Required by the redesign |
+| `benchmarks/privacy/small_hospitals.py` | Its OMOP week is new, and a study that is stopped is no longer charged. Its figures cannot be set beside that benchmark's old ones |
+| **Loading and declarations** | |
+| The tests of half loads, truncation, unfinished partitions and watched queries | They went with the guesses, as required. Any change now waits for a refresh, which is stricter. After a refresh, a cut or empty part is taken on the hospital's word |
+| The duplicate part in `test_results_that_are_blank_or_in_only_some_parts_are_not_negative` | As strict. Ran: the whole duplicate is refused sooner, as a duplicate, and ten rows still reach the check that the test is for |
+| W66, W8, W28, W29, W47, W51 and W52 | Expected failures gave way to tests of declarations, as required. No passing check was lost, but a table that declares nothing is still read by a guess |
+| Decimal commas, and a Stata file that ends in zeros | Stricter: they must now be read |
+| `other units in a control` | The site now stays in the main outcome (R15). The successor has the same data, and needs it named and left out of the control |
+| **Estimates and records** | |
+| The two tests of a small cohort's allowance | They pinned a bias that is gone. Ran: both fail on that or on the interval's lopsidedness. The successors have 24 draws for 6, and also limit the bias and width |
+| `test_a_null_control_stays_null_where_overlap_is_poor` | As strict. Ran: its warning is no longer due. It must now cover, and a steeper world has the warning |
+| The bytes of a further outcome | As strict: true bytes, and no more than 0.6.0 sent |
+| The binary case of an outcome's own rows | It went with its code |
+| The expected failures of W2, W12, W17, W18 and W20 | Not strict, so they checked nothing. The first four are agreed limits, and W20 did not reproduce |
+| Other marks that were not strict | Stricter, as strict marks or as ordinary tests. That of the small subgroup asks for over 80% of 30 in each profile and 90% in all, where its mark excused 9 of 10 |
+| `test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows` | The old test was wrong, since right intervals often fail it. Ran: it fails, with 12 of 14. The same share over six draws is as strict |
+| `test_a_sites_own_effect_has_it_too`, which is new in this release | 27 of 30 became 105 of 120. That is a lower share, with about the same power against a true 85% |
+| `test_deaths_that_go_together_in_a_cluster_widen_the_restricted_mean` | The same limits, on the mean of 60 draws for 4 where deaths are not clustered |
+| The test that the README has every id | It went with that table, which had to go |
+| `guesses` outside the digest, in the checker of promises | As strict: a new rule forbids them to change |
+| W31 and W76 | Expected failures that now state a bound or a time, as required |
+| Day 0, visits and devices in the history, and repeated records in a `count` | The expected values follow the required defaults |
+| The accuracy benchmarks | They gained worlds. The old worlds keep their draws and measures |
+
+## The budget's readers
+
+Most tests of campaigns call `would_overspend`, which assumes the usual noise. A node now calls `admission`, which may answer with more noise. So the campaigns were put to that, and to 0.6.0.
+The figures come from the noise that each answer was given, and not from real bundles.
+
+On flat tables, 32 campaigns ran with one analyst and with five, before the mend below. A study counted for the inverse of its noise's variance, and only padding and a derived cohort gained by that count. The latter's gain was 83.8 for 83, nearly all of it repeats of the plain cohort.
+For three of them, a regression after it gave the squared z-score of the worst hidden patient:
+
+| Campaign | One analyst: 0.6.0, now | Five analysts: 0.6.0, now |
+|---|--:|--:|
+| With and without one patient | 4.99, 4.99 | 9.98, 8.96 |
+| Two subtractions | 4.94, 4.47 | 9.99, 8.20 |
+| New padding each time | 4.99, 4.99 | 9.98, 8.51 |
+
+On OMOP tables of 300 patients, one analyst got exactly as far as on 0.6.0. **Seventeen got further, and no test saw it.** Release 0.6.0 stopped on membership first, and the new noise spared the outcomes.
+That [was mended](budget-for-small-hospitals.md), with `test_sparing_an_outcome_tells_no_more_of_it_than_eight_studies_with_the_usual_noise`.
+Cells are the precision of the difference between the two cohorts at the first refusal, in studies with the usual noise:
+
+| Campaign | Outcomes: 0.6.0, as found, mended | The rest: 0.6.0, mended |
+|---|--:|--:|
+| `one pair`, with and without one patient | 2.00, **3.15**, 1.88 | 2.00, 1.62 |
+| `several outcomes`, the same | 1.71, **2.70**, 1.13 | 1.71, 1.12 |
+
+The washouts have another outcome on each side, so only the rest was compared: 2.0 to 2.2 then, and 1.33 now. What a washout with several outcomes tells without decoys was not measured here.
