@@ -80,6 +80,8 @@ The secondary one's applied in none, since the shared slope stopped short of a c
 
 - **That products could be offered only among the columns that passed the screen.** A covariate that acts only in a product never passes. A continuous outcome was then 1.8 times as wide as in the main role. Products of the 12 leading covariates are now screened too.
 - **That noise for a usual patient hides one who has an event.** Those with events have unusual covariates, and one event told 0.24 where 0.11 was charged. A patient now counts for less in a fit if her columns are longer than usual, which bounds it.
+- **That a tenth between knots always suffices.** Where 98% of an arm stop, the estimate rests on the interpolation. With 20,000 rows and no noise, it added 0.05 standard errors of bias in 24 paired draws, and that share grows with the study. The spacing now shrinks with the loss and the events.
+  The secondary effect is still 0.27 standard errors low there on 72 draws, as it was on 0.6.0, where the main one is 0.1 low.
 - **That a modelled outcome tells half as much of membership.** Its squares tell the rest, so the full charge stays, and its denominators have more noise.
 
 ## What it costs

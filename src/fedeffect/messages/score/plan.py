@@ -336,13 +336,17 @@ class Measure:
         """The fine edges at which a patient's risk ahead is worked out, to be interpolated between them.
 
         It is nearly linear where few patients leave, so a rare further outcome needs few, and costs little.
+        Where many are lost, the estimate rests on it, and its error must stay small beside a standard error.
         """
         if self.outcome == 0:
             return np.arange(len(FINE_EDGES))
         competing = (self.plan.competing_rate or 0.0) * floats(FINE_EDGES)
         accrued = self.what.rate * self.patient_scale.max(axis=0) + competing
-        steps = np.flatnonzero(np.diff(np.floor(accrued / _BETWEEN_KNOTS)))
-        steep = steps[np.diff(accrued)[steps] > _BETWEEN_KNOTS]
+        lost = 1 - float(self.uncensored[:, -1].min())
+        precision = lost * lost * math.sqrt(self.what.mean * math.fsum(self.whom.rows))
+        between = min(_BETWEEN_KNOTS, 1 / max(precision, 1.0))
+        steps = np.flatnonzero(np.diff(np.floor(accrued / between)))
+        steep = steps[np.diff(accrued)[steps] > between]
         return np.unique([0, *steps, *(steep + 1), len(FINE_EDGES) - 1])
 
     @property
