@@ -121,3 +121,4 @@ These rounds open one total, and do not compare groups of sites. So a corrupt si
 | `test_an_outcome_summed_from_its_own_rows_equals_one_summed_from_all` | Its binary case went with that short cut. The timed case is `test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all` |
 | `test_a_further_outcome_takes_under_500_bytes` | It counted 8 bytes for entries that are sent in 4. An outcome now has more entries and fewer bytes, so it counts the true bytes, and allows no more than 0.6.0's 320 |
 | `test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients` | It failed for 2 of 10 draws of the noise, both before and after. It takes the median of five, with the same limit |
+| `test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape` | With a rising hazard the main effect's width is 0.0397 on average, for 0.039 on 0.6.0 and a limit of 0.04, so about four draws of the noise in ten failed. A median of three failed too. That case now holds the mean of ten draws to the same limit |
