@@ -2,6 +2,7 @@
 
 from functools import cache
 
+import pandas as pd
 import pytest
 
 from benchmarks.accuracy import real
@@ -49,3 +50,17 @@ def test_the_interval_for_catheterisation_holds_the_published_figure():
     for draw in range(30):
         found = real.estimate_of(reference, PUBLIC_DATA, redrawn(draw)["limits"])
         assert covers(found.effect, reference.effect)
+
+
+@needs_public_data
+@known("P43: in some draws the model finds half of the treated, with too few controls to tell from none")
+def test_no_draw_of_the_noise_doubles_the_interval_for_the_rotterdam_data():
+    covariates = ["age", "meno", "size", "grade", "nodes", "pgr", "er", "chemo", "year"]
+    study = {"treatment": "hormon", "outcome": "status", "outcome_type": "binary", "estimand": "att"}
+    rows = pd.read_csv(PUBLIC_DATA / "rotterdam" / "rotterdam.csv.gz")
+    widths = []
+    for draw in range(40):
+        sites = (rows[at::4] for at in range(4))
+        effect = real._run(study | {"covariates": covariates}, sites, **redrawn(draw)).estimate.effect
+        widths.append(effect.high - effect.low)
+        assert max(widths) < 2 * min(widths)
