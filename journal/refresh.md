@@ -59,7 +59,7 @@ Tests that replace a running site's tables gained the command. Two had their dat
 
 **Outside cases.** Eight change a database or a folder under a running site, and now wait for the command. Each passes, with its control, in a copy that has `fedeffect site refresh` after the change and no other edit:
 `folder_partition_being_rewritten`, `postgres_foreign_tables_stay_stale`, `folder_changes_unseen`, `folder_partition_renamed`, `postgres_latin1_crash`, `postgres_retyped_column`, `postgres_reload_partial` and `omop_retired_barred_concept`.
-The helper that loads a schema for the second of them, and for `postgres_reload_empties_table`, also had to be taught pandas 3's type for text.
+The function that loads a schema for the second of them, and for `postgres_reload_empties_table`, also had to be taught pandas 3's type for text.
 
 **Under load.** For 70 seconds a job rewrote a running site's CSV tables in place, in random order and half a file at a time, with 700 and 1,400 patients by turns. It ran 11 refreshes, and three more that were killed.
 Of 59 dry runs, 28 counted the site, each at the size of a whole export. In the other 31 it gave no count, since a dry run does not wait for a site that is stuck.
