@@ -1,5 +1,7 @@
 # The history's score is an estimate
 
+[Small studies are now fitted differently](small-omop-studies.md), and have one allowance for every outcome.
+
 It is overfitted, it misses some confounding, and a corrupt site could spoil it. *Confounding bias* here is the log of the ratio of the weighted arms' mean true risks, which has no outcome's chance in it.
 The worlds are those of `benchmarks/accuracy/omop`, on seeds under 100.
 

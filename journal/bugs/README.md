@@ -1075,3 +1075,5 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [console-runs-another-study](console-runs-another-study.md) | The console ran, or named, a study other than the one asked |
 | [loose-expected-failures](loose-expected-failures.md) | Expected failures of estimates could never fail, and five checks had been eased |
 | [three-tests-that-noise-decided](three-tests-that-noise-decided.md) | Three tests that one draw of the noise decided (P42) |
+| [little-noise-drops-the-history](little-noise-drops-the-history.md) | `little_noise_drops_the_history` |
+| [first-gradient-stated-half-its-noise](first-gradient-stated-half-its-noise.md) | The sparse model's first gradient stated half of its noise |
