@@ -256,12 +256,13 @@ def _of_events(engine: Engine, tables: Tables, domain: Domain) -> Iterator[Fault
     has_supply = "supply > 0" if "supply" in table.fields else "false"
     has_no_unit = "value IS NOT NULL AND coalesce(unit, 0) = 0" if "unit" in table.fields else "false"
     is_unread = f"last_day = {cdm.UNREAD}" if "last_day" in table.fields else "false"
+    year = "CASE WHEN NOT is_undated(day) THEN year(DATE '1970-01-01' + day) END"
     engine.run(
         f"""CREATE OR REPLACE TEMP TABLE yearly AS
-        SELECT CASE WHEN NOT is_undated(day) THEN year(DATE '1970-01-01' + day) END AS year,
-            count(*) AS records, count(*) FILTER (concept = 0) AS unmapped,
+        SELECT {year} AS year, count(*) AS records, count(*) FILTER (concept = 0) AS unmapped,
             count(*) FILTER (is_mapped_anew) AS remapped,
-            count(*) FILTER (concept IN (FROM unplaced)) AS unplaced, count(*) FILTER (year < born) AS unborn,
+            count(*) FILTER (concept IN (FROM unplaced)) AS unplaced,
+            count(*) FILTER ({year} < born) AS unborn,
             count(*) FILTER ({is_open}) AS unended, count(*) FILTER ({is_open} AND {has_supply}) AS supplied,
             count(*) FILTER ({has_no_unit}) AS unitless, count(*) FILTER ({is_unread}) AS unread,
             list(DISTINCT person) FILTER (day > death + {cdm.DAYS_AFTER_DEATH}) AS dead
