@@ -1,7 +1,7 @@
 """The statistics as a coordinator uses them: files in, files out, and never on the event loop."""
 
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 from fedeffect.coordinator.state.records import Round
@@ -42,6 +42,8 @@ class SealedSites:
     words: tuple[int, int]
     counting: Layout
     """See `merging.counting`."""
+    raised: Mapping[str, int] = field(default_factory=dict)
+    """See `batches.raised_by_budgets`."""
 
 
 class ComputeError(Exception):

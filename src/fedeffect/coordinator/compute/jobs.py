@@ -22,6 +22,7 @@ from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites, SpoiledTotal
 from fedeffect.coordinator.state.records import Round
+from fedeffect.disclosure.sealing.batches import raised_by_budgets
 from fedeffect.disclosure.sealing.merging import counting
 from fedeffect.disclosure.sealing.totals import impossible_sites, totals_of
 from fedeffect.exact.message import Message, sha256
@@ -98,7 +99,13 @@ def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
     layout = sealed_layout(asked)
     assert layout is not None
     labels = {site: Label.of(layout, site, each) for site, each in answers.items() if is_sealed(each)}
-    return SealedSites(labels, groups_of(asked, answers) if labels else {}, layout.words, counting(layout))
+    return SealedSites(
+        labels,
+        groups_of(asked, answers) if labels else {},
+        layout.words,
+        counting(layout),
+        raised_by_budgets(answers),
+    )
 
 
 def impossible(request: Path, summaries: Paths, probes: Path) -> list[str]:

@@ -194,13 +194,13 @@ class Opener:
         def each_site_once(fixed: Sequence[Batch]) -> list[Batch]:
             places = {} if aim == "completes" else repeats(fixed)
             kept = sorted(places, key=lambda batch: (batch.sites, places[batch]) not in known)
-            return partition(kept, sealed.labels, sealed.groups, merging.claims)
+            return partition(kept, sealed.labels, sealed.groups, merging.claims, sealed.raised)
 
         def merger_of(parts: Sequence[OpenedBatch], fixed: Sequence[Batch]) -> list[Batch]:
             return [merging.merger(parts)] if merging.is_worth_trying(parts, fixed) else []
 
         opened = await opened_as(each_site_once)
-        for labels in alike(sealed.labels, sealed.groups) if round.final else ():
+        for labels in alike(sealed.labels, sealed.groups, sealed.raised) if round.final else ():
             sites = {label.site for label in labels}
             for parts in merging.choices([batch for batch in opened if sites.issuperset(batch.sites)]):
                 merged = await opened_as(partial(merger_of, parts))

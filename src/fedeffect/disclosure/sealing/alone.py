@@ -3,7 +3,7 @@
 from collections.abc import Hashable, Mapping
 
 from fedeffect.disclosure.sealing import envelopes
-from fedeffect.disclosure.sealing.batches import partition
+from fedeffect.disclosure.sealing.batches import partition, raised_by_budgets
 from fedeffect.disclosure.sealing.envelopes import Addressee, Scope
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import give
@@ -29,7 +29,7 @@ def open_alone(
     sent = {
         site: envelopes.address(scope, label, secret, {0: holder.public}) for site, label in labels.items()
     }
-    batches = partition((), labels, groups)
+    batches = partition((), labels, groups, raised=raised_by_budgets(summaries))
     opening = Opening(scope, batches, labels, sent, {"alone": holder.public}, layout.words, probes)
     while wanted := opening.wanted():
         opening.hear("alone", wanted["alone"], give(layout, batches, wanted["alone"], holder))

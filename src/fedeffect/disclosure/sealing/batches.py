@@ -7,15 +7,18 @@ The list's order alone decides each batch's noise, so a holder need not know why
 import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from types import MappingProxyType
 
 import msgspec
 from msgspec import Struct
 
-from fedeffect.exact.message import sha256
+from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.sealed import Label, Protection
 
 FLOOR_SPREAD = 2
 """No site's floor is raised by more than this factor for another's sake. It is a judgement."""
+
+_NONE_RAISED: Mapping[str, int] = MappingProxyType({})
 
 
 class Batch(Struct, frozen=True, array_like=True):
@@ -57,8 +60,18 @@ def protection_for(asked: Iterable[Protection], repeat: int) -> Protection:
     return Protection(int(min_cell), scale * math.sqrt(2**repeat), on_outcomes / scale if scale else 1.0)
 
 
+def raised_by_budgets(summaries: Mapping[str, Message]) -> dict[str, int]:
+    """For each site, the multiple of its policy's variance that its label's `noise_scale` stands for."""
+    stated = ((site, summary.arrays.get("more_noise")) for site, summary in summaries.items())
+    return {site: int(multiples[1]) for site, multiples in stated if multiples is not None}
+
+
 def partition(
-    fixed: Sequence[Batch], labels: Mapping[str, Label], groups: Mapping[str, Hashable], claims: bool = True
+    fixed: Sequence[Batch],
+    labels: Mapping[str, Label],
+    groups: Mapping[str, Hashable],
+    claims: bool = True,
+    raised: Mapping[str, int] = _NONE_RAISED,
 ) -> list[Batch]:
     """Batches that hold each of these sites once, and never mix `groups`.
 
@@ -73,35 +86,39 @@ def partition(
             batches.append(batch)
             for site in batch.sites:
                 del left[site]
-    batches.extend(Batch.of(each, claims) for each in alike(left, groups))
+    batches.extend(Batch.of(each, claims) for each in alike(left, groups, raised))
     return sorted(batches, key=lambda batch: batch.sites)
 
 
-def alike(labels: Mapping[str, Label], groups: Mapping[str, Hashable]) -> Iterator[list[Label]]:
+def alike(
+    labels: Mapping[str, Label], groups: Mapping[str, Hashable], raised: Mapping[str, int] = _NONE_RAISED
+) -> Iterator[list[Label]]:
     """The largest sets of these sites that may share a total."""
     grouped = defaultdict(list)
     for site, label in labels.items():
         grouped[groups[site]].append(label)
     for group in grouped.values():
-        yield from _by_floor(group)
+        yield from _by_floor(group, raised)
 
 
-def _by_floor(labels: Iterable[Label]) -> Iterator[list[Label]]:
-    """Sets apart sites that ask for a far higher floor, which could keep the others' sums closed.
+def _by_floor(labels: Iterable[Label], raised: Mapping[str, int]) -> Iterator[list[Label]]:
+    """Sets apart sites whose policies ask for a far higher floor, which could keep the others' sums closed.
 
-    Noise that spares the outcomes is no reason, since a total of its own would add more to them.
+    Noise that a site's budget has raised is no reason. Such a site is small, so a total of its own would
+    stay closed, or add that noise on top of the others'.
     """
 
-    def floor(protection: Protection) -> float:
-        return Protection(protection.min_cell, protection.noise_scale * protection.spared).floor
+    def by_policy(label: Label) -> Protection:
+        asked = label.protection
+        return Protection(asked.min_cell, asked.noise_scale / math.sqrt(raised.get(label.site, 1)))
 
-    first, *others = sorted(labels, key=lambda label: floor(label.protection))
-    alike, joint = [first], first.protection
+    first, *others = sorted(labels, key=lambda label: by_policy(label).floor)
+    alike, joint = [first], by_policy(first)
     for label in others:
-        if label.protection != joint:
-            joint = protection_for((joint, label.protection), 0)
-        if floor(joint) > FLOOR_SPREAD * floor(alike[0].protection):
+        if by_policy(label) != joint:
+            joint = protection_for((joint, by_policy(label)), 0)
+        if joint.floor > FLOOR_SPREAD * by_policy(alike[0]).floor:
             yield alike
-            alike, joint = [], label.protection
+            alike, joint = [], by_policy(label)
         alike.append(label)
     yield alike
