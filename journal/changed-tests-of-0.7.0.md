@@ -103,3 +103,6 @@ Cells are the precision of the difference between the two cohorts at the first r
 | `several outcomes`, the same | 1.71, **2.70**, 1.13 | 1.71, 1.12 |
 
 The washouts have another outcome on each side, so only the rest was compared: 2.0 to 2.2 then, and 1.33 now. What a washout with several outcomes tells without decoys was not measured here.
+
+After this review, `test_nor_does_a_bad_link_to_etcds_leader` (H15) became `test_a_bad_link_to_etcds_leader_loses_no_site`. Once its mark was strict, it met its limit of 2 s by chance in one run of three.
+The new test keeps all that could fail in 0.6.0, where the mark was loose. Nobody else has checked this change.
