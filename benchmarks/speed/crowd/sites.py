@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
 
@@ -136,6 +137,7 @@ class _Site:
         round = {"study": task.study, "round": task.round, "request": task.request}
         source = {"pin": task.study, "table": self._name}
         async with self._turns:
+            began = time.time()
             with suppress(Rejected):
                 body = site_api.unzipped(carried) or await self._dialler.fetch(routes.REQUEST, **round)
                 if task.committee != self._committee.digest:
@@ -143,14 +145,23 @@ class _Site:
                 if task.request not in _requests:
                     _requests[task.request] = Message.decode(body)
                 self._note(task, "computing")
+                fetched = time.time()
                 source["computed_s"] = str(await self._dawdle(task))
                 route, answer, query = await self._answer(task, _requests[task.request])
                 self._note(task, "sending")
+                ready = time.time()
                 await self._dialler.call(route, answer, source | query, **round)
+                if isinstance(answer, bytes):
+                    self._log(task, answer, began, fetched, ready)
         del self._activity[task.study, task.round]
 
-    def _log(self, task: site_api.Task, body: bytes) -> None:
+    def _log(self, task: site_api.Task, body: bytes, began: float, fetched: float, ready: float) -> None:
+        """The line that a real site would write."""
+        now = datetime.now(UTC)
+        spans = {"seconds": now.timestamp() - began, "computed_s": ready - fetched}
+        spans["sending_s"] = now.timestamp() - ready
         facts = {"study": task.study, "round": task.round, "site": self._name, "bytes": len(body)}
+        facts |= {name: round(seconds, 3) for name, seconds in spans.items()} | {"time": now.isoformat()}
         print(json.dumps({"event": "summary", "level": "INFO", **facts}), flush=True)
 
     async def _answer(
@@ -165,7 +176,6 @@ class _Site:
             return routes.REFUSE, refusal, {}
         summary = outgoing(request, self._name, draft, self._limits).summary
         body = summary.encode()
-        self._log(task, body)
         layout = sealed_layout(request)
         if layout is None:
             return routes.SUMMARY, body, {}

@@ -17,7 +17,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks.promises.fleet import Fleet
-from benchmarks.speed import trouble
+from benchmarks.speed import activity, trouble
 from benchmarks.speed.hosts import Host, node_at, until_stopped
 from benchmarks.speed.omop import analysts, traffic, world
 from benchmarks.speed.traffic import peak_s
@@ -128,7 +128,8 @@ class Machine(msgspec.Struct, frozen=True):
         return time.time()
 
     async def _meter(self, pids: dict[str, int]) -> None:
-        """Keeps a file for each node, with its core-seconds and its most memory."""
+        """Keeps a file for each node, with its core-seconds and its most memory, and one of its activity."""
+        activity.sample_in_background(pids, lambda name: self.host.result(f"{name}.activity"))
         spent: dict[str, dict[int, float]] = {name: {} for name in pids}
         peaks = dict.fromkeys(pids, 0)
         while True:

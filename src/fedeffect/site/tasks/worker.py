@@ -270,6 +270,7 @@ class Worker:
     async def _deliver(self, job: Job, envelope: Envelope) -> None:
         """Sends the answer. Whatever the outcome, it is sent again only if its task is still listed later."""
         state: State = "answered"
+        ready_at = time.monotonic()
         try:
             if job.task.pin is None:
                 await self.declare()
@@ -287,6 +288,8 @@ class Worker:
             note=envelope.note,
             bytes=len(envelope.body),
             seconds=round(time.monotonic() - job.began_at, 3),
+            computed_s=round(job.stopwatch.seconds(ready_at), 3),
+            sending_s=round(time.monotonic() - ready_at, 3),
             outcome=outcome,
         )
 
