@@ -60,6 +60,8 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     """That she is outside the cohort, in the count of those who are."""
     whole: float = 0.0
     """The part of `member` that is told by sums over all on whom the models are fitted."""
+    stated: float = 0.0
+    """The part of `member` that is told by the site's stated rows, whose noise is never raised."""
 
     def __add__(self, other: "Cost") -> "Cost":
         return Cost(*(floats(astuple(self)) + floats(astuple(other))).tolist())
@@ -127,7 +129,7 @@ def charged(question: Question, cost: Cost) -> Cost:
     """What a budget counts for an answer of this cost."""
     if cost == DRY_RUN:
         return cost
-    raised = cost * _UNREAD + _HISTORIES * question.is_omop
+    raised = cost * _UNREAD + _HISTORIES * question.is_omop + Cost(stated=min(ROWS_COST, cost.member))
     return raised if question.follow_up else replace(raised, outcome=cost.outcome, subgroup=cost.subgroup)
 
 

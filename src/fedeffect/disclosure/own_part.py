@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from fedeffect.disclosure.decisions import are_enough
 from fedeffect.disclosure.noise import Noise
@@ -23,8 +23,12 @@ def stated_rows(
     rows: Sequence[int], patients: Sequence[int], about: str, limits: Limits
 ) -> tuple[int, list[int]]:
     """A site's noisy rows in all, and in each arm. The latter are zeros unless both arms have enough
-    patients."""
-    protection = protection_of(limits)
+    patients.
+
+    A budget's further noise is left out. Results promise these counts to within a few, and all studies of one
+    cohort share the draw, which two scales would cancel.
+    """
+    protection = protection_of(replace(limits, more_noise=(1, 1)))
     draws = Noise(limits, b"rows", about.encode(), canonical_json(rows)).normal(2)
     noisy = np.rint(floats(rows) + draws * (_ROWS_NOISE * protection.noise_scale)).astype(int).tolist()
     least = protection.floor if limits.seals else 0

@@ -1,16 +1,22 @@
 """The further noise that a site asks for reaches every round, and leaves the interval as narrow."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedeffect.combining.totals.warnings import MORE_NOISE
+from fedeffect.disclosure.cost import Cost
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sealed import protection_in
+from fedeffect.site.access.budget import Budget
+from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.more_noise import MoreNoise
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.database import Database
 from tests.estimation.pipeline import wards
 from tests.site.harness import Hospital, question
 
@@ -69,3 +75,12 @@ async def test_a_site_raises_its_noise_in_every_round_and_keeps_it_for_a_repeat(
         site.kill()
         site.start()
         assert await scales("repeat", 4) == last
+
+
+@pytest.mark.parametrize(("by_study", "by_site"), [(1, 16), (4, 1), (4, 16)])
+def test_no_noise_lowers_the_charge_for_the_stated_rows(by_study, by_site):
+    """They have five patients of it in each arm."""
+    database, asked = Database(":memory:"), replace(question(), noise=by_study)
+    Budget(database).charge("key", "ann", asked, Cost(member=2.0), Policy(), MoreNoise(1, by_site))
+    entered = msgspec.json.decode(database.value("SELECT question FROM spending"), type=Sums)
+    assert entered.cost.member == pytest.approx(1 / 25 + (2.0 * 1.35 - 1 / 25) / (by_study * by_site))

@@ -22,7 +22,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.site.access import spending
 from fedeffect.site.access.groups import Asked, Counts, Sums
-from fedeffect.site.access.more_noise import CHOICES, USUAL, MoreNoise
+from fedeffect.site.access.more_noise import CHOICES, USUAL, MoreNoise, in_rows
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.access.verdict import Cohorts, Entry, Looks, Verdict, judge
@@ -335,8 +335,9 @@ def _fitting_key(question: Question) -> str:
 
 
 def _sums(question: Question, cost: Cost, policy: Policy, noise: MoreNoise = USUAL) -> Sums:
-    scale = policy.release.mu**2 / question.noise_factor
-    return Sums(question, noise.lowers(charged(question, cost) * scale))
+    at_mu = charged(question, cost) * policy.release.mu**2
+    by_study = at_mu * (1 / question.noise_factor) + in_rows(at_mu) * (1 - 1 / question.noise_factor)
+    return Sums(question, noise.lowers(by_study))
 
 
 def _expected(question: Question, policy: Policy, dry_run: bool = False, noise: MoreNoise = USUAL) -> Sums:

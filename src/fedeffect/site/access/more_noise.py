@@ -23,9 +23,13 @@ class MoreNoise(NamedTuple):
     on_the_rest: int = 1
 
     def lowers(self, cost: Cost) -> Cost:
-        return cost * (1 / self.on_the_rest) + in_outcomes(cost) * (
-            1 / self.on_outcomes - 1 / self.on_the_rest
-        )
+        rest = 1 / self.on_the_rest
+        return cost * rest + in_outcomes(cost) * (1 / self.on_outcomes - rest) + in_rows(cost) * (1 - rest)
+
+
+def in_rows(cost: Cost) -> Cost:
+    """The part that the site's stated rows tell. They keep their usual noise."""
+    return Cost(member=cost.stated, stated=cost.stated)
 
 
 def in_outcomes(cost: Cost) -> Cost:

@@ -20,7 +20,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.exposure import Exposure, Exposures, Reading
 from fedeffect.site.access.groups import Asked, Sums
 from fedeffect.site.access.influence import Column
-from fedeffect.site.access.more_noise import CHOICES, MULTIPLES, USUAL, MoreNoise, in_outcomes
+from fedeffect.site.access.more_noise import CHOICES, MULTIPLES, USUAL, MoreNoise, in_outcomes, in_rows
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
 from fedeffect.study.model import Question
@@ -81,6 +81,8 @@ class _Limit(NamedTuple):
     """Whether more noise makes it last."""
     of_outcomes: float
     """The share of the study's cost that is in the sums of outcomes."""
+    of_rows: float
+    """The same for the site's stated rows."""
     of_dearest: float
     """The dearest outcome's cost, as a share of the dearest column's."""
 
@@ -119,7 +121,8 @@ class _Limit(NamedTuple):
 
     def _cost(self, noise: MoreNoise) -> float:
         """As a share of that with the usual noise."""
-        return self.of_outcomes / noise.on_outcomes + (1 - self.of_outcomes) / noise.on_the_rest
+        of_the_rest = 1 - self.of_outcomes - self.of_rows
+        return self.of_rows + self.of_outcomes / noise.on_outcomes + of_the_rest / noise.on_the_rest
 
 
 def judge(
@@ -156,7 +159,10 @@ def _near_limits(
     exposures, budget = Exposures(sets, policy.release.min_cell), policy.approval.budget
     linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
     asked = new.asked
-    outcomes = Sums(asked.question, in_outcomes(asked.cost)).columns if isinstance(asked, Sums) else {}
+    outcomes, rows = (
+        Sums(asked.question, part(asked.cost)).columns if isinstance(asked, Sums) else {}
+        for part in (in_outcomes, in_rows)
+    )
     of_dearest = max(outcomes.values(), default=0.0) / max(asked.columns.values(), default=1.0)
     for name, cost in sorted(new.asked.columns.items()):
         is_outcome = outcomes.get(name, 0.0) > cost / 2
@@ -178,9 +184,8 @@ def _near_limits(
             exposure = exposures.of(Reading(new.asked, column), readings, extrapolates=whose is not None)
             looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
             if found > near:
-                yield _Limit(
-                    exposure, budget, whose is None, is_shared_out, outcomes.get(name, 0.0) / cost, of_dearest
-                )
+                shares = outcomes.get(name, 0.0) / cost, rows.get(name, 0.0) / cost, of_dearest
+                yield _Limit(exposure, budget, whose is None, is_shared_out, *shares)
 
 
 def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:
