@@ -96,7 +96,7 @@ class Block:
     ending: NDArray[np.uint8]  # survival only
     lots: NDArray[np.uint8]
     subgroups: Mask
-    proxies: Floats  # a label for each of the proxies' models, and NaN for a blank
+    design_labels: Floats  # one for each of the design's own models, and NaN for a blank
     plain: Codes  # the covariates in `Encoding.plain`, on their own scale; then the `crowded` ones' rates
     matched: Mask  # false where a rare level of a crowded category happens to hold only this row's arm
     others: Sequence[OtherOutcome] = ()
@@ -127,8 +127,8 @@ class Block:
             EVENT: self.outcome,
         }
         leading = [special[model.name] for model in models if model.name in special]
-        blank = np.isnan(self.proxies)
-        labels = np.array([*leading, *np.where(blank, 0.0, self.proxies)], float)
+        blank = np.isnan(self.design_labels)
+        labels = np.array([*leading, *np.where(blank, 0.0, self.design_labels)], float)
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
         for m, model in enumerate(models):

@@ -13,6 +13,7 @@ from msgspec import UNSET, Struct
 from msgspec.structs import astuple, replace
 from numpy.typing import ArrayLike
 
+from fedeffect.designs.sums import sums_of
 from fedeffect.disclosure.profile import ROWS_COST
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
@@ -79,12 +80,6 @@ PLANNING = Cost(
 """Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
 figures. journal/privacy-of-totals.md measures it. A further outcome's 0.04 is for its two counts."""
 
-_PROXIES = Cost(outcome=0.3, member=0.5, covariate=0.15)
-"""The same of the proxies' moments, reckoned roughly from the least noise that they have."""
-
-_SUBGROUP_PROXIES = replace(_PROXIES, side=_PROXIES.member)
-"""The same of all the subgroups' own moments together."""
-
 _HISTORIES = Cost(modelled=2.0, covariate=0.05)
 """The same of an OMOP study's sparse models, for a reader who knows her whole history. The flags' shares tell
 1, and one step's gradient as much. The lasso's zeros are taken to hide what the further steps add."""
@@ -116,20 +111,21 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
 
 def _of_further_models(question: Question) -> Cost:
     """Beyond `PLANNING`. Several families' sets have the noise to tell as much as one."""
-    bridges = _PROXIES * bool(question.proxies)
-    of_family = replace(PLANNING, other_outcome=PLANNING.other_outcome - _GRADIENT) + bridges
+    of_design = Cost(**sums_of(question).census_cost)
+    of_family = replace(PLANNING, other_outcome=PLANNING.other_outcome - _GRADIENT) + of_design
     # Her usual residuals in all the further outcomes' gradients tell at most as much as one event does.
     residuals = min(sum(1.0 if each.kind == "continuous" else 0.25 for each in other_outcomes(question)), 1.0)
     of_others = Cost(member=_GRADIENT, whole=_GRADIENT, covariate=_GRADIENT / FIRST_TERM) * residuals
-    of_subgroups = _SUBGROUP_PROXIES * bool(question.proxies and question.subgroups)
-    return bridges + of_subgroups + of_family * min(len(subgroup_families(question)), 2) + of_others
+    of_subgroups = replace(of_design, side=of_design.member) * bool(question.subgroups)
+    return of_design + of_subgroups + of_family * min(len(subgroup_families(question)), 2) + of_others
 
 
 def charged(question: Question, cost: Cost) -> Cost:
     """What a budget counts for an answer of this cost."""
     if cost == DRY_RUN:
         return cost
-    raised = cost * _UNREAD + _HISTORIES * question.is_omop + Cost(stated=min(ROWS_COST, cost.member))
+    raised = cost * _UNREAD + _HISTORIES * question.intake.has_history
+    raised += Cost(stated=min(ROWS_COST, cost.member))
     return raised if question.follow_up else replace(raised, outcome=cost.outcome, subgroup=cost.subgroup)
 
 

@@ -48,6 +48,9 @@ class Message:
     meta: Mapping[str, Any] = field(default_factory=dict)
     arrays: Mapping[str, NDArray[Any]] = field(default_factory=dict)
 
+    def __or__(self, other: "Message") -> "Message":
+        return Message({**self.meta, **other.meta}, {**self.arrays, **other.arrays})
+
     def encode(self) -> bytes:
         header = self._header()
         arrays = (self.arrays[name] for name in sorted(self.arrays))

@@ -10,6 +10,7 @@ from functools import lru_cache
 import numpy as np
 from msgspec import structs
 
+from fedeffect.designs.sums import sums_of
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.encoding import Encoding
@@ -18,14 +19,11 @@ from fedeffect.messages.learner.published import HistoryFlags
 from fedeffect.messages.learner.request import Request
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
-from fedeffect.messages.proximal.moments import MomentPlan
-from fedeffect.messages.proximal.subgroups import bridging_layout
 from fedeffect.messages.request import Header, core_of, header_of
 from fedeffect.messages.score.census import census_layout
 from fedeffect.messages.score.effect_features import EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.history_balance import balance_part
-from fedeffect.messages.score.odds import odds_parts
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import narrowed, score_layout
 from fedeffect.messages.score.swings import rehearsal_layout
@@ -37,10 +35,9 @@ from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.support.caching import cached_property
 
-WEAK_PROXIES = 2
-"""In the array "lacks", in place of 1: a subgroup's proxies are too weak for bridges of its own."""
 MISCODED = 3
-"""In the array "lacks", in place of 1: the site has the column, but it is unlike the other sites'."""
+"""In the array "lacks", in place of 1: the site has the column, but it is unlike the other sites'. A design
+may put 2 there, for a reason of its own."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -120,7 +117,7 @@ def sums_layout(request: Message) -> Layout:
     if header.step == "learn":
         return learner_request(request).layout
     if header.bridging:
-        return bridging_layout(request)
+        return sums_of(header.question).subgroups_layout(request)
     if header.step == "census" and header.totals and header.totals.is_rehearsal:
         return rehearsal_layout(header.totals)
     if header.step == "census":
@@ -130,7 +127,7 @@ def sums_layout(request: Message) -> Layout:
         continuous = len(continuous_outcomes(question))
         is_timed = question.follow_up is not None
         counts = census_layout(header.encoding, len(question.subgroups), outcomes, continuous, is_timed)
-        more = MomentPlan.of(request).parts() if question.proxies else odds_parts(request)
+        more = sums_of(question).census_parts(request)
         return Layout(counts.parts + more) if more else counts
     return PooledScore.read(request).layout
 

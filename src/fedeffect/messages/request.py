@@ -53,7 +53,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     fits_others: bool = False
     """In the learner's rounds: whether the models are the further outcomes', as in `learner/further.py`."""
     bridging: bool = False
-    """In a Census: whether it takes only the subgroups' moments, as in `proximal/subgroups.py`."""
+    """In a Census: whether it takes only the design's sums for the subgroups."""
     totals: ScorePlan | None = None
     """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1

@@ -12,6 +12,7 @@ from itertools import accumulate
 
 from msgspec.structs import replace
 
+from fedeffect.designs.plan import plan_of
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.learner.planning import further as further_fit
@@ -27,14 +28,12 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import Problem, problem_of
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
 from fedeffect.messages.methods import METHOD
-from fedeffect.messages.proximal.moments import Moments
 from fedeffect.messages.request import Header, header_of, with_header
 from fedeffect.messages.score.census import are_many_rows, is_well_predicted
 from fedeffect.messages.score.odds import may_be_uneven
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.planning.barred_subgroups import barred
 from fedeffect.planning.groups import groups_of
-from fedeffect.planning.proxies import network_moments, with_subgroup_moments
 from fedeffect.planning.rehearsed import rehearsed
 from fedeffect.planning.score_plan import Counted, score_plan
 from fedeffect.planning.step import Step
@@ -55,10 +54,10 @@ _SURELY_COUNTED = 2000
 class _SubgroupModels:
     indicators: tuple[int, ...]
     models: SharedModels
-    moments: Moments | None = None  # of the proxies, under these models
+    findings: Message = dataclasses.field(default_factory=Message)  # the design's, under these models
 
     def message(self) -> Message:
-        return self.moments.beside(self.models.message()) if self.moments else self.models.message()
+        return self.models.message() | self.findings
 
 
 @dataclasses.dataclass(frozen=True)
@@ -105,7 +104,7 @@ def begin(
     memory = _Memory(
         dict(sizes), unheard_rows, treated_share, concept_names, tuple(unadjusted_subgroups(header.question))
     )
-    if not header.question.is_omop:
+    if not header.question.intake.has_history:
         return _first_learning(header, memory)
     windows = len(design_of(header.question).windows)
     return _sparse_step(header, memory, sparse.begin(_problem(header), windows, sizes))
@@ -134,10 +133,11 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     if memory.fitting_others is not None:
         return _others_step(header, memory, further_fit.advance(memory.fitting_others, step.totals))
 
+    design = plan_of(header.question)
     if header.bridging:
-        return _scoring(with_subgroup_moments(step.request, step.totals), memory)
+        return _scoring(design.with_subgroups(step.request, step.totals), memory)
     if header.indicators:
-        last = dataclasses.replace(memory.further[-1], moments=network_moments(step.request, step.totals))
+        last = dataclasses.replace(memory.further[-1], findings=design.findings(step.request, step.totals))
         return _first_learning(header, dataclasses.replace(memory, further=(*memory.further[:-1], last)))
 
     assert header.encoding is not None and memory.models is not None
@@ -173,13 +173,11 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
     plan = replace(_with_blanks(plan, memory.other_models), has_many_sites=len(memory.sizes) > _MANY_SITES)
     if features := pooled.effect_features(header, plan):
         plan = replace(plan, features=(features.plain, features.size, len(features.counted)))
-    models = memory.with_earlier_models(memory.models.message())
-    if header.question.proxies:
-        models = network_moments(step.request, step.totals).beside(models)
+    models = memory.with_earlier_models(memory.models.message()) | design.findings(step.request, step.totals)
     models = subgroup_models.joined(models, {each.indicators: each.message() for each in further})
     header = replace(header, totals=plan, features=memory.models.features, method=METHOD)
     memory = dataclasses.replace(memory, counted_rows=counted)
-    if header.question.proxies and header.question.subgroups:
+    if design.counts_subgroups_again and header.question.subgroups:
         return Step("census", replace(header, bridging=True).request(models), memo=to_message(memory, _MEMO))
     return _scoring(header.request(models), memory)
 
@@ -223,9 +221,10 @@ def _scoring(request: Message, memory: _Memory) -> Step:
 def _counted_sites(header: Header, sizes: Mapping[str, int]) -> tuple[str, ...] | None:
     """Of very many sites, the largest are enough to scale the noise.
 
-    Bridges, a continuous outcome's bounds and the finding of short follow-up need them all.
+    A design's findings, a continuous outcome's bounds and the finding of short follow-up need them all.
     """
-    if len(sizes) <= _MANY_SITES or header.question.proxies or header.question.outcome_type != "binary":
+    question = header.question
+    if len(sizes) <= _MANY_SITES or plan_of(question).has_findings or question.outcome_type != "binary":
         return None
     ranked = sorted(sizes, key=lambda site: (-sizes[site], site))
     rows = list(accumulate(sizes[site] for site in ranked))
@@ -274,7 +273,7 @@ def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels)
         if header.indicators:
             further = *memory.further, _SubgroupModels(header.indicators, state)
             memory = dataclasses.replace(memory, learning=None, further=further)
-            if not header.question.proxies:  # whose bridges need a Census under each set of models
+            if not plan_of(header.question).counts_subgroups_again:
                 return _first_learning(header, memory)
         else:
             memory = dataclasses.replace(memory, learning=None, models=state)
@@ -282,7 +281,7 @@ def _step(header: Header, memory: _Memory, state: pipeline.State | SharedModels)
             if kinds and memory.other_models is None:
                 return _others_step(header, memory, further_fit.begin(state, kinds, memory.sizes))
         memo = to_message(memory, _MEMO)
-        needs_models = bool(header.question.proxies or header.question.follow_up)
+        needs_models = plan_of(header.question).has_findings or bool(header.question.follow_up)
         needs_models = needs_models or is_well_predicted(header.question, state)
         needs_models = needs_models or may_be_uneven(header.question, state)
         models = memory.with_earlier_models(state.message()) if needs_models else None

@@ -90,7 +90,7 @@ def score_plan(
         return PopulationPlan((control, treated), estimand, subgroup)
 
     populations = [population(rows)]
-    if not question.proxies:  # whose bridges are for all patients
+    if question.design.has_other_estimands:
         populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
     numbers = {at: number for number, its in enumerate(model_sets(question, indicators)) for at in its}

@@ -3,6 +3,7 @@
 import dataclasses
 import math
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.designs.score import Score, score_of
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
@@ -40,19 +42,13 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.proximal.subgroups import Bridged, bridged_subgroups
 from fedeffect.messages.request import Header, core_of, header_of, with_header
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.messages.score.odds import odds_parts
-from fedeffect.messages.score.plan import ScorePlan
-from fedeffect.messages.score.sealed import subgroup_counts
-from fedeffect.messages.score.whole_subgroups import LEAST_INSIDE
-from fedeffect.messages.sums import ARMS
 from fedeffect.scoring.further.fitting import fitting_sums
 from fedeffect.scoring.further.predictors import SharedPredictors
 from fedeffect.scoring.further.recording import Recording, linear_basis
-from fedeffect.scoring.proximal.site_bridges import SiteBridges, moment_parts, subgroup_parts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
@@ -118,15 +114,16 @@ def answer(
         )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
+        design = score_of(header.question, partial(_under, cohort=cohort))
         if header.bridging:
-            return _bridging(request, cohort)
+            lacks = _lacks(header.question, cohort)
+            return Draft(Message(), sums=design.subgroups_vector(request, encoded.census.patients, lacks))
         if header.step == "score" or (header.totals and header.totals.is_rehearsal):
-            return _score(request, site, cohort, limits)
+            return _score(request, design, cohort, limits)
         further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
+        further |= design.census_parts(request)
         course = None
-        if header.question.proxies:
-            further |= moment_parts(request, cohort, _site_models(request, cohort))
-        elif header.question.follow_up:
+        if header.question.follow_up:
             course = Course.of(cohort, _site_models(request, cohort), SharedPredictors.of(request))
         elif request.arrays and is_well_predicted(header.question, SharedModels.of(request)):
             models = _site_models(request, cohort)
@@ -174,7 +171,7 @@ def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     return Draft(Message({}, arrays), spoken.cells, spoken.parts, summed.sums, further_noise)
 
 
-def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
+def _score(request: Message, design: Score, cohort: _Rows, limits: Limits) -> Draft:
     """The array "own" is still exact. `disclosure.own_part` gives it its floor and noise."""
     asked = pooled.PooledScore.read(request)
     request, *given_subgroups = subgroup_models.separated(request)
@@ -195,20 +192,16 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
     arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1
     arrays["lacks"][:] = _lacks(question, cohort)
-    for_subgroups = [_subgroup_models(each, cohort) for each in given_subgroups]
+    for_subgroups = [_subgroup_models(each, design) for each in given_subgroups]
     for measure in asked.plan.subgroups():
         if measure.model_set is not None and not for_subgroups[measure.model_set]:
             arrays["lacks"][measure.whom.subgroup] = 1
-    subgroup_bridges: dict[int, SiteBridges] = {}
-    for each in bridged_subgroups(asked.message) if question.proxies else ():
-        if not arrays["lacks"][each.subgroup]:
-            try:
-                subgroup_bridges |= _subgroup_bridges(each, cohort, asked.plan)
-            except NotEstimable:
-                arrays["lacks"][each.subgroup] = pooled.WEAK_PROXIES
+    lacks = arrays["lacks"].tolist()
+    of_subgroups = design.subgroups_rescoring(asked.message, lacks)
+    arrays["lacks"][:] = lacks
     own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
 
-    bridges = SiteBridges.fit(request, cohort, models) if question.proxies else None
+    rescoring = design.rescoring(request)
     cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
     losses = Losses(
         census.attrition_for_total(limits)[:-1],
@@ -233,10 +226,10 @@ def _score(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
         losses,
         for_study(limits, question),
         asked.features,
-        bridges,
+        rescoring,
         recording,
         for_subgroups,
-        subgroup_bridges,
+        of_subgroups,
     )
     if asked.plan.is_rehearsal:
         return Draft(Message(), sums=vectors[0])
@@ -258,38 +251,13 @@ def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
     return cohort, _site_models(request, cohort)
 
 
-def _bridging(request: Message, cohort: _Rows) -> Draft:
-    """A subgroup for which the site has no sound column gets nothing from it."""
-    sums = pooled.sums_layout(request)
-    counts, parts = np.zeros(sums.counts), {each.name: np.zeros(each.shape) for each in sums.parts}
-    counts[list(ARMS)] = cohort.encoded.census.patients
-    lacks = _lacks(cohort.question, cohort)
-    for each in bridged_subgroups(request):
-        if not lacks[each.subgroup]:
-            counts[list(subgroup_counts(each.subgroup))], its = subgroup_parts(
-                each, *_under(each.request, cohort)
-            )
-            parts |= its
-    return Draft(Message(), sums=sums.pack(counts, parts))
-
-
-def _subgroup_bridges(bridged: Bridged, cohort: _Rows, plan: ScorePlan) -> dict[int, SiteBridges]:
-    """Raises NotEstimable if its proxies are too weak. With next to nobody outside, it takes the cohort's."""
-    if bridged.whom.has_bridges:
-        return {bridged.subgroup: SiteBridges.fit(bridged.request, *_under(bridged.request, cohort), bridged)}
-    if sum(bridged.whom.rows) < LEAST_INSIDE * sum(plan.populations[0].rows):
-        raise NotEstimable("The subgroup has too few patients for bridges.")
-    return {}
-
-
-def _subgroup_models(request: Message, cohort: _Rows) -> SubgroupModels | None:
-    """None if the proxies are too weak once the subgroups are known, as where one of them is a proxy."""
-    cohort, models = _under(request, cohort)
+def _subgroup_models(request: Message, design: Score) -> SubgroupModels | None:
+    """None if the design cannot score the cohort once the subgroups are known."""
+    cohort, models = design.fitting(request)
     try:
-        bridges = SiteBridges.fit(request, cohort, models) if cohort.question.proxies else None
+        return SubgroupModels(cohort, models, design.rescoring(request))
     except NotEstimable:
         return None
-    return SubgroupModels(cohort, models, bridges)
 
 
 def _unknown_traits(asked: pooled.PooledScore, cohort: _Rows, lacks: list[int]) -> list[Trait]:

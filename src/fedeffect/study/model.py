@@ -4,6 +4,9 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field, structs
 
+from fedeffect.designs.proxies.section import Proxies
+from fedeffect.designs.section import Section
+from fedeffect.study.intake import COMPILED, STORED, Intake
 from fedeffect.study.omop.sections import ConceptIds, ConceptSet, Entry, Lookback, NewUsers
 
 LONGEST_HORIZON = 1e60  # its fourth power, which the combiner needs, is still finite
@@ -22,13 +25,6 @@ class StudyError(ValueError):
 
 class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
-
-
-class Proxies(_Section, frozen=True, kw_only=True):
-    """Stand-ins for an unmeasured confounder, on the treatment's side and on the outcome's."""
-
-    treatment: tuple[str, ...]
-    outcome: tuple[str, ...]
 
 
 class OnTreatment(_Section, frozen=True, kw_only=True):
@@ -144,6 +140,14 @@ class Question(_Section, frozen=True, kw_only=True):
         return bool(self.new_users or self.entry)
 
     @property
+    def intake(self) -> Intake:
+        return COMPILED if self.is_omop else STORED
+
+    @property
+    def design(self) -> Section:
+        return self.proxies or Section()
+
+    @property
     def whom(self) -> Estimand:
         return self.estimand or "ate"
 
@@ -165,8 +169,8 @@ class Question(_Section, frozen=True, kw_only=True):
 
     @property
     def described(self) -> tuple[str, ...]:
-        """The columns that sites describe and encode: the covariates, then each side's proxies."""
-        return self.covariates + (self.proxies.treatment + self.proxies.outcome if self.proxies else ())
+        """The columns that sites describe and encode: the covariates, then the design's own."""
+        return self.covariates + tuple(name for _, name in self.design.columns)
 
 
 class Study(Question, frozen=True, kw_only=True):

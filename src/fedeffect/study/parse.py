@@ -16,7 +16,6 @@ from fedeffect.study.model import (
     LONGEST_HORIZON,
     Coverage,
     OnTreatment,
-    Proxies,
     SiteChoice,
     Study,
     StudyError,
@@ -44,7 +43,6 @@ MAX_MODIFIERS = 32
 MAX_SUBGROUPS = 32
 MAX_NEGATIVE_CONTROLS = 500
 MAX_SECONDARY_OUTCOMES = 500
-MAX_PROXIES = 16
 MAX_FEATURES = 4096
 MAX_NOISE = 10
 MAX_ROWS_PER_PATIENT = 10_000
@@ -90,6 +88,8 @@ def parse_member(document: object) -> Study:
     _check_follow_up(study)
     _check_bounds(study)
     _check_trim(study)
+    for fault in study.design.faults(study):
+        raise StudyError(fault)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
     study = without_unused(study)
@@ -97,7 +97,6 @@ def parse_member(document: object) -> Study:
         check_design_columns(study)
     _check_roles(study)
     _check_other_outcomes(study)
-    _check_proxies(study)
     _check_choice(study)
     if study.coverage:
         _check_coverage(study.coverage)
@@ -110,7 +109,8 @@ def _names(names: tuple[str, ...]) -> tuple[str, ...]:
 
 def folded(study: Study) -> Study:
     """With names and conditions as tables hold them, so that their letter case cannot change a digest."""
-    follow_up, proxies = study.follow_up, study.proxies
+    study = study.design.normalised(study)
+    follow_up = study.follow_up
     if follow_up:
         start = follow_up.treatment_time
         competing = follow_up.competing and folded_condition(follow_up.competing)
@@ -136,7 +136,6 @@ def folded(study: Study) -> Study:
         subgroups={name: folded_condition(text) for name, text in study.subgroups.items()},
         covariates=_names(study.covariates),
         modifiers=_names(study.modifiers),
-        proxies=proxies and Proxies(treatment=_names(proxies.treatment), outcome=_names(proxies.outcome)),
         follow_up=follow_up,
         fit_cohort=UNSET,
         fit_horizon=UNSET,
@@ -171,18 +170,15 @@ def _in_order(choice: SiteChoice) -> SiteChoice:
 
 def _check_sizes(study: Study) -> None:
     lists = [
-        ("covariates", study.covariates, 0, MAX_COVARIATES),
-        ("modifiers", study.modifiers, 0, MAX_MODIFIERS),
-        ("subgroups", tuple(study.subgroups), 0, MAX_SUBGROUPS),
-        ("negative_controls", study.negative_controls, 0, MAX_NEGATIVE_CONTROLS),
-        ("secondary_outcomes", study.secondary_outcomes or (), 0, MAX_SECONDARY_OUTCOMES),
+        ("covariates", study.covariates, MAX_COVARIATES),
+        ("modifiers", study.modifiers, MAX_MODIFIERS),
+        ("subgroups", tuple(study.subgroups), MAX_SUBGROUPS),
+        ("negative_controls", study.negative_controls, MAX_NEGATIVE_CONTROLS),
+        ("secondary_outcomes", study.secondary_outcomes or (), MAX_SECONDARY_OUTCOMES),
     ]
-    if study.proxies:
-        lists.append(("proxies.treatment", study.proxies.treatment, 1, MAX_PROXIES))
-        lists.append(("proxies.outcome", study.proxies.outcome, 1, MAX_PROXIES))
-    for key, names, least, most in lists:
-        if not least <= len(names) <= most:
-            raise StudyError(f"`{key}` has {len(names):,} entries, but must have {least} to {most:,}.")
+    for key, names, most in lists:
+        if len(names) > most:
+            raise StudyError(f"`{key}` has {len(names):,} entries, but must have 0 to {most:,}.")
         for name, count in Counter(names).items():
             if (
                 key not in ("negative_controls", "secondary_outcomes")
@@ -191,6 +187,8 @@ def _check_sizes(study: Study) -> None:
                 raise StudyError(f"Each name in `{key}` must have 1 to {MAX_NAME_LENGTH} characters.")
             if count > 1:
                 raise StudyError(f"`{key}` lists {name!r} twice.")
+    if not all(0 < len(name) <= MAX_NAME_LENGTH for _, name in study.design.columns):
+        raise StudyError(f"Each name in [{study.design.folder}] must have 1 to {MAX_NAME_LENGTH} characters.")
     if study.features is not None and not 1 <= study.features <= MAX_FEATURES:
         raise StudyError(f"`features` is {study.features:,}, but must be from 1 to {MAX_FEATURES:,}.")
     if study.noise is not UNSET and not 1 <= study.noise <= MAX_NOISE:
@@ -252,8 +250,6 @@ def _check_trim(study: Study) -> None:
         return
     if not 0 <= study.trim[0] < study.trim[1] <= 1:
         raise StudyError("`trim` must be the lowest and the highest propensity to keep, as in [0.05, 0.95].")
-    if study.proxies:
-        raise StudyError("`trim` cannot be used with [proxies], whose effect is for all patients.")
 
 
 def _check_roles(study: Study) -> None:
@@ -263,8 +259,6 @@ def _check_roles(study: Study) -> None:
         raise StudyError(
             f"`cluster` must be a column of the sites' tables, and {study.cluster!r} is derived."
         )
-    if study.cluster and study.proxies:
-        raise StudyError("`cluster` cannot be used with [proxies].")
     if study.cluster == IDENTIFIER:
         raise StudyError("One patient's rows are always taken together, so leave `cluster` out.")
     for modifier in study.modifiers:
@@ -272,8 +266,6 @@ def _check_roles(study: Study) -> None:
             raise StudyError(
                 f"Each modifier must be a covariate. {unknown('modifier', modifier, study.covariates)}"
             )
-    if study.proxies and (both := set(study.proxies.treatment) & set(study.proxies.outcome)):
-        raise StudyError(f"Column {min(both)!r} cannot be both a treatment proxy and an outcome proxy.")
     if any(column == IDENTIFIER for _, column in uses(study)):
         raise StudyError(f"{IDENTIFIER!r} identifies patients, and no study may use it.")
     _check_adjustment(study)
@@ -312,24 +304,6 @@ def _check_other_outcomes(study: Study) -> None:
     for text in (study.follow_up and study.follow_up.times) or ():
         if text not in others:
             raise StudyError(f"In `follow_up.times`: {unknown('secondary outcome or control', text, others)}")
-
-
-def _check_proxies(study: Study) -> None:
-    if study.proxies and (study.estimand == "att" or study.estimand == "overlap" or study.secondary_outcomes):
-        raise StudyError(
-            "A study with [proxies] has one outcome, and its effect is for all patients. Remove "
-            "`estimand` and `secondary_outcomes`."
-        )
-    if study.proxies and study.follow_up:
-        raise StudyError(
-            '[proxies] cannot be used with outcome_type = "survival". If few are censored, study the event '
-            "by the horizon as a binary outcome."
-        )
-    if study.proxies and study.negative_controls:
-        raise StudyError(
-            "[proxies] cannot be used with `negative_controls`. A negative control can serve as an outcome "
-            "proxy: list it in `proxies.outcome`, or check it as the outcome of a study of its own."
-        )
 
 
 def _check_choice(study: Study) -> None:

@@ -90,8 +90,7 @@ def named(question: Question) -> list[tuple[Role, str]]:
     found += measures(question)
     found += [("covariate", column) for column in question.covariates]
     found += [("modifier", column) for column in question.modifiers]
-    if question.proxies:
-        found += [("proxy", column) for column in (*question.proxies.treatment, *question.proxies.outcome)]
+    found += question.design.columns
     if question.cluster:
         found.append(("cluster", question.cluster))
     return list(dict.fromkeys(found))

@@ -13,14 +13,14 @@ import pytest
 from benchmarks.accuracy import real
 from fedeffect.cohort import blocks
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.designs.proxies.site import expansion
+from fedeffect.designs.proxies.site.site_bridges import SiteBridges
 from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
 from fedeffect.messages.pooled import sums_layout
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.planning.planner import next_step
-from fedeffect.scoring.proximal import expansion
-from fedeffect.scoring.proximal.site_bridges import SiteBridges
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError

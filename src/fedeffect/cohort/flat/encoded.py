@@ -24,12 +24,12 @@ from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, PatientSample
 from fedeffect.cohort.rows import Block
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.designs.models import models_of
 from fedeffect.exact.message import sha256
 from fedeffect.exact.rows import spread_bits
 from fedeffect.messages.cohort.encoding import Codes, Encoding
 from fedeffect.messages.learner.regressions import problem_of
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.proximal.measures import Measures
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
@@ -59,7 +59,7 @@ class EncodedCohort:
         limits: Limits,
     ) -> None:
         """`packer` is the one that has just stored the leading chunks, if any has."""
-        self.checkpoint, self._measures = workspace.checkpoint, Measures(question, encoding)
+        self.checkpoint, self._design_models = workspace.checkpoint, models_of(question, encoding)
         note = msgspec.msgpack.decode(stored.note, type=_Note)
         self.workspace = workspace
         self.census, self.odd_columns, self.rows = note.census, note.encoder.odd, sum(note.census.rows)
@@ -123,7 +123,7 @@ class EncodedCohort:
         return row
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
-        """With `only`, the other covariates' codes are left unset, and there are no proxies."""
+        """With `only`, the other covariates' codes are left unset, and the design's models have no labels."""
         block = self._block(start, stop, only)
         column = self.question.cluster
         if not column:
@@ -149,13 +149,13 @@ class EncodedCohort:
             small[: 1 + bool(question.follow_up), rows] = piece.values(BYTES)
             outcome[rows] = facts[3, rows] if question.outcome_type == "binary" else piece.values(MEASURES)[0]
             self._fill(codes, rows, piece, flags, others)
-        count, plain, proxies = (
+        count, plain, labels = (
             len(question.covariates),
             codes[self._described :],
             np.empty((0, stop - start)),
         )
         if only is None:
-            proxies = self._measures.labels(codes[count : self._described])
+            labels = self._design_models.labels(codes[count : self._described])
         return Block(
             codes[:count],
             facts[0],
@@ -165,7 +165,7 @@ class EncodedCohort:
             small[1],
             small[0],
             facts[4:],
-            proxies,
+            labels,
             plain,
             level_rates.matched(plain[self._plain :]),
         )

@@ -36,7 +36,7 @@ from fedeffect.study.table import Table
 
 def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
     """Raises NotEstimable, or returns the faults with which the site can stay in the study."""
-    if header.question.is_omop:  # the compiler made its columns, so none is miscoded
+    if not header.question.intake.is_mapped:
         return Vetted(frozenset(), frozenset())
     site, stored = (table.site, table.stored) if isinstance(table, StudyTable) else ("", table)
     inquiry = Inquiry(

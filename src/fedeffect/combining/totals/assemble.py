@@ -15,10 +15,10 @@ from fedeffect.combining.totals.controls import Controls, sensitivity
 from fedeffect.combining.totals.limits import row_limit
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
-from fedeffect.combining.totals.proxies import proxy_diagnostics
 from fedeffect.combining.totals.tails import trimming
 from fedeffect.combining.totals.untimed import timing_warnings
 from fedeffect.combining.totals.warnings import lacking_check, warnings
+from fedeffect.designs.combine import combine_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.pooled import PooledScore
@@ -54,7 +54,7 @@ def combine(
     checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
     flags = history.balance(everyone, asked.history, question) if asked.history else None
     checks += [history.diagnostic(flags)] if flags else []
-    checks += proxy_diagnostics(request) if question.proxies else []
+    checks += combine_of(network).diagnostics()
     checks += [controls.diagnostic()] * bool(question.negative_controls)
     checks.append(coding_check(network, network.sites))
     checks += lacking_check(network)

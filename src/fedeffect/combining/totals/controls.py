@@ -70,7 +70,7 @@ class Controls:
     def warnings(self) -> Iterator[str]:
         if empty := [name for name in self.measures if name not in self.contrasts]:
             remedy = "Check how they are coded."
-            if self.network.request.question.is_omop:
+            if self.network.request.question.intake.drops_prior_outcomes:
                 remedy = (
                     "A patient who had one before day 0 is left out of it. If that is most of them, set "
                     "`outcome_washout_days`; if not, check the concepts."
@@ -197,7 +197,7 @@ def sensitivity(
     network: Network, headline: Interval, risk_ratio: Interval | None, calibrated: Interval | None
 ) -> Sensitivity:
     """From sigma^2, the mean squared residual, and nu^2, the mean squared weight."""
-    if network.request.question.proxies:  # these figures start from adjustment for the covariates alone
+    if not network.request.question.design.rests_on_covariates:
         return Sensitivity(None, None, (), None, None, None)
     reading = network.readings[0]
     errors = reading.totals.part("errors")

@@ -64,7 +64,7 @@ class Gaps:
         """`own` has the effect of each site that gives one."""
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
-        if request.question.is_omop:  # a measurement that its tables lack was never made
+        if not request.question.intake.is_mapped:  # a measurement that its tables lack was never made
             unseen = unseen_history(request, summaries, divides)
             return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows)
         filled = floats([shares_of(summary.arrays["filled"]) for summary in summaries.values()])
@@ -83,8 +83,8 @@ class Gaps:
         unforeseen = unfitted(request, {at for gap in by_gap for at in gap}, in_network)
         foreseen = dict.fromkeys(covariates, unknown)
         for site, gap in covariates.items():
-            # A covariate may move proxies, whatever it does to the outcome.
-            if unforeseen.isdisjoint(gap) and not request.question.proxies:
+            # A covariate may move a design's other columns, whatever it does to the outcome.
+            if unforeseen.isdisjoint(gap) and request.question.design.rests_on_covariates:
                 foreseen[site] = _at_own_risk(by_gap[gap], own.get(site))
         question = request.question
         modifiers = [question.covariates.index(name) for name in question.modifiers]

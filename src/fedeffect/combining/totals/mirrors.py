@@ -83,7 +83,7 @@ class Mirrors:
                 if label == TREATMENT:
                     found.by_policy[site] = float(vote.patterns[label].against_sound[at])
                 finding = vote.finding(at, label, sides.get(site))
-                if finding and not header.question.is_omop:  # whose columns no dictionary can vouch for
+                if finding and header.question.intake.is_mapped:
                     found.refused[site] = (
                         f"Column {column!r} {finding}. Check the site's extract and mapping. If its patients "
                         f"truly differ, {add(site_line(column, site))}."

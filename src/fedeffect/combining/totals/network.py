@@ -317,7 +317,7 @@ def _spanned(intervals: Iterable[Interval | None]) -> Interval | None:
 def _require_covariates(request: PooledScore, summaries: Mapping[str, Message]) -> None:
     filled = floats([shares_of(summary.arrays["filled"]) for summary in summaries.values()]).max(axis=0)
     blank = [repr(name) for name, has in zip(request.question.covariates, filled, strict=True) if not has]
-    if blank and not request.question.is_omop:
+    if blank and request.question.intake.is_mapped:
         raise StudyError(
             f"No site that answered has any values of {some_of(blank, 5)}. Map the column, or take it out of "
             "the study's covariates."

@@ -97,7 +97,7 @@ def estimands(network: Network, headline: Interval, equal_hospitals: Interval | 
     def restated(estimand: Estimand) -> Interval | None:
         if estimand == main.whom.estimand:
             return headline
-        if network.request.question.proxies:
+        if not network.request.question.design.has_other_estimands:
             return None
         measures = (each for each in network.plan.measures() if each.is_restated)
         return network.difference(next(each for each in measures if each.whom.estimand == estimand))

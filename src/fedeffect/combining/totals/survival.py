@@ -48,10 +48,8 @@ def survival(network: Network, headline: Interval) -> Survival | None:
 
 
 def _has_deaths(network: Network) -> bool:
-    """False if every site says that its OMOP tables have none."""
-    if not network.request.question.is_omop:
-        return True
-    return any(network.summaries[site].arrays["omop_has_deaths"][0] for site in network.sites)
+    """False if every site says that its tables have none."""
+    return any(network.summaries[site].arrays.get("omop_has_deaths", [1])[0] for site in network.sites)
 
 
 def _at_risk(reading: Reading) -> list[AtRisk]:

@@ -1,7 +1,6 @@
 """The sentences that a reader must see beside the headline."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import compress
 from statistics import median_low
 
 from msgspec import UNSET
@@ -10,8 +9,8 @@ from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, S
 from fedeffect.combining.totals.attrition import unassigned
 from fedeffect.combining.totals.limits import bounds_warnings, row_warnings
 from fedeffect.combining.totals.network import Network
+from fedeffect.designs.combine import combine_of
 from fedeffect.exact.maths import total
-from fedeffect.messages.pooled import WEAK_PROXIES
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
@@ -54,23 +53,17 @@ def warnings(
     yield from (check.sentence for check in checks if check.verdict == "fail")
     yield from calibration(spanned)
     yield from failed_at_sites(sites, checks, lambda where: _holds_much(network, where))
-    weak = _with_weak_proxies(network)
-    for part, where in weak.items():
+    explained = {}
+    for part, where, reason in combine_of(network).omissions():
+        explained[part] = where
         at_sites = "has no effect" if len(where) == len(network.sites) else f"leaves out {names_of(where)}"
-        yield f"{part} {at_sites}: it has too few patients, or too weak proxies, to remove confounding."
-    yield from _partial(network, [each for each in omissions if each.sites != weak.get(each.part)])
+        yield f"{part} {at_sites}: {reason}."
+    yield from _partial(network, [each for each in omissions if each.sites != explained.get(each.part)])
 
 
 def _more_noise(network: Network) -> Iterator[str]:
     if sites := [site for site in network.sites if network.summaries[site].arrays["more_noise"].max() > 1]:
         yield f"{MORE_NOISE} {names_of(sites)}. The intervals allow for it, but counts are less exact."
-
-
-def _with_weak_proxies(network: Network) -> dict[str, tuple[str, ...]]:
-    """The sites at which a subgroup could have no bridges, by its part of the result."""
-    names = enumerate(sorted(network.request.question.subgroups))
-    sites = {name: tuple(compress(network.sites, network.lacks[:, at] == WEAK_PROXIES)) for at, name in names}
-    return {f"subgroups.{name}": where for name, where in sites.items() if where}
 
 
 def _holds_much(network: Network, sites: Sequence[str]) -> bool:

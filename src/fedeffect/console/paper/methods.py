@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from msgspec import UNSET
 
 from fedeffect.console.paper.answer import Paper
-from fedeffect.console.paper.patients import WEIGHTS
 from fedeffect.console.wording import CONTRIBUTED, plural
+from fedeffect.designs.words import DOUBLY_ROBUST, words_of
 from fedeffect.study.model import Study
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.study_api import Status
@@ -16,16 +16,6 @@ _FIRST_FROM_TOTALS = 5
 _WORKS = {
     "target trial": "Hernán MA, Robins JM. Using big data to emulate a target trial when a randomized trial "
     "is not available. Am J Epidemiol 2016;183:758-64.",
-    "doubly robust": "Funk MJ, et al. Doubly robust estimation of causal effects. "
-    "Am J Epidemiol 2011;173:761-7.",
-    "weights": "Li F, et al. Balancing covariates via propensity score weighting. "
-    "J Am Stat Assoc 2018;113:390-400.",
-    "lasso": "Tian Y, et al. Evaluating large-scale propensity score performance through "
-    "real-world and synthetic data experiments. Int J Epidemiol 2018;47:2005-14.",
-    "balancing": "Hirshberg DA, Wager S. Augmented minimax linear estimation. arXiv:1712.00038.",
-    "features": "Rahimi A, Recht B. Random features for large-scale kernel machines. "
-    "Adv Neural Inf Process Syst 2007;20.",
-    "proxies": "Cui Y, et al. Semiparametric proximal causal inference. J Am Stat Assoc 2024;119:1348-59.",
     "calibration": "Schuemie MJ, et al. Empirical confidence interval calibration for population-level "
     "effect estimation studies in observational healthcare data. Proc Natl Acad Sci USA 2018;115:2571-7.",
     "e-value": "VanderWeele TJ, Ding P. Sensitivity analysis in observational research: introducing the "
@@ -39,9 +29,10 @@ class References(list[str]):
     """In the order in which they are first cited."""
 
     def __call__(self, work: str) -> str:
-        if _WORKS[work] not in self:
-            self.append(_WORKS[work])
-        return f"[{self.index(_WORKS[work]) + 1}]"
+        reference = _WORKS.get(work, work)
+        if reference not in self:
+            self.append(reference)
+        return f"[{self.index(reference) + 1}]"
 
 
 def methods(paper: Paper, study: Study, cite: References) -> dict[str, str]:
@@ -96,17 +87,11 @@ def _design(paper: Paper, study: Study, cite: References) -> Iterator[str]:
 
 def _estimation(paper: Paper, study: Study, cite: References) -> Iterator[str]:
     estimate = paper.estimate
-    if study.proxies:
-        yield (
-            f"For an unmeasured confounder we used doubly robust proximal inference {cite('proxies')}, "
-            f"with {', '.join(study.proxies.treatment)} as treatment proxies and "
-            f"{', '.join(study.proxies.outcome)} as outcome proxies."
-        )
-    elif estimate.method >= _FIRST_FROM_TOTALS:
-        yield from _from_totals(paper, study, cite)
+    if estimate.method >= _FIRST_FROM_TOTALS or study.design.folder:
+        yield from words_of(study).estimation(estimate, cite)
     else:
         yield (
-            f"We used cross-fitted doubly robust scores {cite('doubly robust')}, from models on "
+            f"We used cross-fitted doubly robust scores {cite(DOUBLY_ROBUST)}, from models on "
             f"{plural(estimate.features, 'shared feature')}, and assumed no unmeasured confounding."
         )
     if study.fit_cohort is not UNSET and estimate.method < _FIRST_FROM_TOTALS:
@@ -124,46 +109,12 @@ def _estimation(paper: Paper, study: Study, cite: References) -> Iterator[str]:
         )
 
 
-def _from_totals(paper: Paper, study: Study, cite: References) -> Iterator[str]:
-    yield (
-        f"We used augmented inverse probability weighting, which is doubly robust {cite('doubly robust')}, "
-        "and assumed no unmeasured confounding. A logistic regression of the treatment and a regression "
-        "of the outcome were fitted across hospitals, on a random sample of hospitals and patients if the "
-        "cohort was very large. All patients counted in the estimate. Nonlinear terms and interactions were "
-        "added where the residuals called for them, and each hospital had its own shrunken intercept and "
-        "slopes."
-    )
-    if history := paper.estimate.history:
-        yield (
-            "Both adjusted for the patients' histories, by their number of coded concepts and a large-scale "
-            f"propensity score {cite('lasso')}, whose lasso kept {plural(history.selected, 'flag')}."
-        )
-    yield f"{WEIGHTS[study.whom]} {cite('weights')}."
-    if study.covariates and paper.estimate.features:
-        yield (
-            f"The weights were corrected {cite('balancing')} to balance the models' terms and "
-            f"{plural(paper.estimate.features, 'random Fourier feature')} {cite('features')}."
-        )
-    if study.follow_up:
-        yield (
-            "Cumulative incidence is from weighted Aalen-Johansen curves that end at the doubly robust risk. "
-            "The hazard ratio is marginal and cause-specific, from a weighted Cox model of the treatment "
-            "alone, with time grouped in intervals."
-        )
-    if study.secondary_outcomes or study.negative_controls:
-        yield "Secondary outcomes and negative controls used the same weights, and no outcome model."
-
-
 def _uncertainty(paper: Paper, study: Study, cite: References) -> Iterator[str]:
     estimate = paper.estimate
     clustered = f", clustered by {study.cluster} within each hospital" if study.cluster else ""
     yield f"Confidence intervals are at 95%, from a sandwich variance{clustered}."
-    if estimate.method >= _FIRST_FROM_TOTALS and not study.proxies:
-        yield (
-            "To allow for bias that the models leave, each was extended by twice the distance that the last "
-            "refinements (the weakest terms and the balancing) moved the estimate, in that direction. This "
-            "rule was chosen by simulation and is no bound. It does not move the estimate."
-        )
+    if estimate.method >= _FIRST_FROM_TOTALS:
+        yield from words_of(study).allowance()
     if estimate.bias_allowance:
         size = estimate.bias_allowance / estimate.standard_error
         yield f"All allowances for bias in the main difference came to {size:.1f} standard errors."

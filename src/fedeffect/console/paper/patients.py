@@ -14,14 +14,10 @@ from fedeffect.combining.estimate import types as t
 from fedeffect.console.exhibits import Axis, Box, Chart, Flow, Forest, Layer, Line, TextTable
 from fedeffect.console.paper.answer import Paper
 from fedeffect.console.wording import Scale, Span, count, figure, label, number, percent, plural
+from fedeffect.designs.words import WEIGHTS
 from fedeffect.messages.cohort.criteria import cause_of_loss
 from fedeffect.study.omop import columns
 
-WEIGHTS = {
-    "ate": "Weights are inverse probabilities of treatment",
-    "att": "The controls are weighted to resemble the treated",
-    "overlap": "Each patient is weighted by the probability of being in the other arm",
-}
 _MOST_BALANCED = 15
 
 

@@ -3,11 +3,11 @@
 import msgspec
 import numpy as np
 
+from fedeffect.designs.models import models_of
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import hash64
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.problem import Covariate, Model
-from fedeffect.messages.proximal.measures import Measures
 from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Estimand, Question
 
@@ -65,7 +65,7 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
         models += [Model(EVENT, "log", by_arm=True)]
     elif encoding.outcome.unknown:
         models += [Model("observed", "logistic", by_arm=True)]
-    models += Measures(question, encoding).models
+    models += models_of(question, encoding).models
     covariates = tuple(column.covariate() for column in encoding.columns)
     covariates += (Covariate(),) * (len(encoding.plain) - encoding.tails)
     covariates += (Covariate(is_tail=True),) * encoding.tails + (Covariate(),) * len(encoding.crowded)

@@ -42,7 +42,7 @@ ABSENT, EVENTS, LIVED = range(3)
 
 
 def is_well_predicted(question: Question, models: SharedModels) -> bool:
-    if question.outcome_type != "continuous" or question.proxies:
+    if question.outcome_type != "continuous" or not question.design.rests_on_covariates:
         return False
     return math.sqrt(models.dispersions[OUTCOME]) < WELL_EXPLAINED
 

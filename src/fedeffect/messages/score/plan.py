@@ -100,7 +100,7 @@ class PopulationPlan(Struct, frozen=True):
     is_barred: bool | UnsetType = UNSET
     """Whether those models leave it out since it decides the treatment. It then has no effect."""
     has_bridges: bool | UnsetType = UNSET
-    """In a study with proxies: whether it is a subgroup whose own moments the request carries."""
+    """Whether it is a subgroup whose own findings of the design the request carries."""
     odds: OddsCounts | UnsetType = UNSET
     """Its patients by their odds of treatment, if the Census counted them."""
 

@@ -9,12 +9,12 @@ from functools import lru_cache
 
 import numpy as np
 
+from fedeffect.designs.proxies.models import Models
+from fedeffect.designs.proxies.terms import CONSTANT, KINDS, Terms
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.models import SharedModels
-from fedeffect.messages.proximal.measures import Measures
-from fedeffect.messages.proximal.terms import CONSTANT, KINDS, Terms
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.census import NOISE
 from fedeffect.messages.score.plan import FURTHEST, SAMPLING_SHARE, PopulationPlan
@@ -47,9 +47,8 @@ class Moments:
         means = np.pad(gram / max(gram[CONSTANT, CONSTANT], 1.0), (0, terms.size - terms.linear))
         return cls(means[None], np.zeros((1, terms.size)), floats([max(rows, 1.0)]))
 
-    def beside(self, models: Message, subgroup: int | None = None) -> Message:
-        own = to_message(self, _key(subgroup))
-        return Message({**models.meta, **own.meta}, {**models.arrays, **own.arrays})
+    def message(self, subgroup: int | None = None) -> Message:
+        return to_message(self, _key(subgroup))
 
     @classmethod
     def of(cls, request: Message, subgroup: int | None = None) -> "Moments":
@@ -77,7 +76,7 @@ class MomentPlan:
         rows = np.maximum(models.rows * floats([1 - models.treated_share, models.treated_share]), 1.0)
         if subgroup:
             rows = np.minimum(rows, subgroup.rows)
-        measures = Measures(header.question, header.encoding).all
+        measures = Models(header.question, header.encoding).all
         room = FURTHEST * _NOISE_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
         for kinds in range(len(KINDS), 1, -1):
             terms = Terms(measures, kinds)

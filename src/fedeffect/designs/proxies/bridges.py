@@ -17,10 +17,10 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fedeffect.designs.proxies.moments import MomentPlan, Moments
+from fedeffect.designs.proxies.terms import OUTCOME, Sides, Terms
 from fedeffect.exact.linalg import eigh, matmul, matvec, transpose
 from fedeffect.exact.maths import Floats, total
-from fedeffect.messages.proximal.moments import MomentPlan, Moments
-from fedeffect.messages.proximal.terms import OUTCOME, Sides, Terms
 from fedeffect.study.conditions import Mask
 
 Gain = Callable[[Floats], Floats]

@@ -5,11 +5,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from fedeffect.designs import plan as default
+from fedeffect.designs.proxies.moments import MomentPlan, Moments
+from fedeffect.designs.proxies.subgroups import Bridged, bridged_subgroups
+from fedeffect.designs.proxies.terms import CONSTANT
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
-from fedeffect.messages.proximal.moments import MomentPlan, Moments
-from fedeffect.messages.proximal.subgroups import Bridged, bridged_subgroups
-from fedeffect.messages.proximal.terms import CONSTANT
 from fedeffect.messages.request import header_of, with_header
 from fedeffect.messages.score.sealed import subgroup_counts
 from fedeffect.messages.sums import Layout, Total
@@ -18,21 +19,23 @@ from fedeffect.planning.score_plan import Counted
 _LEAST_SHARE = 0.05  # of the patients, at the sites that have both of two measures
 
 
-def network_moments(request: Message, totals: Sequence[Total]) -> Moments:
-    return _moments(MomentPlan.of(request), [each for each in totals if each.sums])
+class Plan(default.Plan):
+    has_findings = counts_subgroups_again = True
 
+    def findings(self, request: Message, totals: Sequence[Total]) -> Message:
+        return _moments(MomentPlan.of(request), [each for each in totals if each.sums]).message()
 
-def with_subgroup_moments(request: Message, totals: Sequence[Total]) -> Message:
-    """The request of a Census that took them, with those that opened."""
-    header = header_of(request)
-    assert header.totals is not None
-    populations, extended = [*header.totals.populations], request
-    for each in bridged_subgroups(request):
-        if opened := [_of_subgroup(each, batch) for batch in totals if each.name("proxy gram") in batch.sums]:
-            extended = _moments(each.plan, opened).beside(extended, each.subgroup)
-            populations[populations.index(each.whom)] = replace(each.whom, has_bridges=True)
-    plan = replace(header.totals, populations=tuple(populations))
-    return with_header(extended, replace(header, totals=plan, bridging=False))
+    def with_subgroups(self, request: Message, totals: Sequence[Total]) -> Message:
+        header = header_of(request)
+        assert header.totals is not None
+        populations, extended = [*header.totals.populations], request
+        for each in bridged_subgroups(request):
+            opened = [_of_subgroup(each, batch) for batch in totals if each.name("proxy gram") in batch.sums]
+            if opened:
+                extended |= _moments(each.plan, opened).message(each.subgroup)
+                populations[populations.index(each.whom)] = replace(each.whom, has_bridges=True)
+        plan = replace(header.totals, populations=tuple(populations))
+        return with_header(extended, replace(header, totals=plan, bridging=False))
 
 
 def _of_subgroup(bridged: Bridged, batch: Total) -> Total:

@@ -1,17 +1,34 @@
 """What an estimate says about its proxies."""
 
+from collections.abc import Iterator
+from itertools import compress
+
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic
 from fedeffect.combining.totals.diagnostics import verdict
+from fedeffect.designs import combine
+from fedeffect.designs.proxies.findings import Findings
+from fedeffect.designs.proxies.moments import MomentPlan, Moments
+from fedeffect.designs.proxies.sums import WEAK_PROXIES
 from fedeffect.exact.message import Message
-from fedeffect.messages.proximal.findings import Findings
-from fedeffect.messages.proximal.moments import MomentPlan, Moments
 
 _STRONG = 100.0
 """From about this strength, a Wald interval for a ratio holds its level whatever the confounding. It is a
 judgement, well above the usual rule of 10 for a first-stage F."""
 
 
-def proxy_diagnostics(request: Message) -> list[Diagnostic]:
+class Combine(combine.Combine):
+    def diagnostics(self) -> Iterator[Diagnostic]:
+        yield from _diagnostics(self.network.request.message)
+
+    def omissions(self) -> Iterator[tuple[str, tuple[str, ...], str]]:
+        network = self.network
+        reason = "it has too few patients, or too weak proxies, to remove confounding"
+        for at, name in enumerate(sorted(network.request.question.subgroups)):
+            if sites := tuple(compress(network.sites, network.lacks[:, at] == WEAK_PROXIES)):
+                yield f"subgroups.{name}", sites, reason
+
+
+def _diagnostics(request: Message) -> list[Diagnostic]:
     found = Findings.of(Moments.of(request), MomentPlan.of(request))
     strength = verdict(
         "proxy_strength",

@@ -11,9 +11,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.designs.proxies.models import Measure
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.learner.linear import Index
-from fedeffect.messages.proximal.measures import Measure
 from fedeffect.study.conditions import Mask
 
 _GAP, _PROPENSITY, _PROGNOSIS, _LEVEL = range(4)

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.cohort.rows import Block, Cohort
+from fedeffect.designs.proxies.moments import HEAVIEST, MomentPlan
+from fedeffect.designs.proxies.terms import CONSTANT, KINDS, OUTCOME
 from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats, floats, logit, total
 from fedeffect.learner.interface import Fitted, SiteFit
-from fedeffect.messages.proximal.moments import HEAVIEST, MomentPlan
-from fedeffect.messages.proximal.terms import CONSTANT, KINDS, OUTCOME
 from fedeffect.study.conditions import Mask
 
 # These are judgements. The floors and limits trade a little bias for stable moments.
@@ -123,7 +123,7 @@ class Expansion:
 
     def _residuals(self, block: Block, fitted: Fitted) -> tuple[Floats, Mask]:
         """From each arm's model, and 0 for a blank; and which values are not blank."""
-        proxies = block.proxies[: len(self._models) - 1]
+        proxies = block.design_labels[: len(self._models) - 1]
         known = np.vstack([block.known, ~np.isnan(proxies)])
         return np.where(known, np.vstack([block.outcome, proxies]) - self._means(fitted), 0.0), known
 

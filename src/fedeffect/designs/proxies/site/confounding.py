@@ -6,14 +6,14 @@ site's own outcomes.
 
 from dataclasses import dataclass
 
+from fedeffect.designs.proxies import bridges
+from fedeffect.designs.proxies.moments import MomentPlan, Moments, residual_scales
+from fedeffect.designs.proxies.site.expansion import BridgeRows
+from fedeffect.designs.proxies.terms import Terms
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.learner.interface import Fitted
 from fedeffect.messages.learner.models import SharedModels
-from fedeffect.messages.proximal import bridges
-from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
-from fedeffect.messages.proximal.terms import Terms
-from fedeffect.scoring.proximal.expansion import BridgeRows
 
 
 @dataclass(frozen=True)

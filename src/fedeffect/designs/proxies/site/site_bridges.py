@@ -9,6 +9,15 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.cohort.rows import Block, Cohort
+from fedeffect.designs.proxies import bridges
+from fedeffect.designs.proxies.bridges import Bridges
+from fedeffect.designs.proxies.findings import Findings
+from fedeffect.designs.proxies.moments import MomentPlan, Moments, residual_scales
+from fedeffect.designs.proxies.site.confounding import Confounding
+from fedeffect.designs.proxies.site.expansion import BridgeRows, Expansion, in_own_arm
+from fedeffect.designs.proxies.site.moment_sums import FOLDS, MomentSums, folds_of
+from fedeffect.designs.proxies.subgroups import Bridged
+from fedeffect.designs.proxies.terms import Sides
 from fedeffect.exact.linalg import matmul
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
@@ -16,16 +25,7 @@ from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.protocol import NotEstimable
-from fedeffect.messages.proximal import bridges
-from fedeffect.messages.proximal.bridges import Bridges
-from fedeffect.messages.proximal.findings import Findings
-from fedeffect.messages.proximal.moments import MomentPlan, Moments, residual_scales
-from fedeffect.messages.proximal.subgroups import Bridged
-from fedeffect.messages.proximal.terms import Sides
 from fedeffect.messages.score.plan import LEAST_NOISE, OutcomePlan
-from fedeffect.scoring.proximal.confounding import Confounding
-from fedeffect.scoring.proximal.expansion import BridgeRows, Expansion, in_own_arm
-from fedeffect.scoring.proximal.moment_sums import FOLDS, MomentSums, folds_of
 from fedeffect.scoring.totals.measures import Modelled
 
 _OWN_ROOM = 4.0

@@ -7,13 +7,13 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Block, Cohort
+from fedeffect.designs.proxies.moments import HEAVIEST, Moments
+from fedeffect.designs.proxies.site.expansion import Expansion, in_own_arm
+from fedeffect.designs.proxies.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.request import LEADING_ROWS
-from fedeffect.messages.proximal.moments import HEAVIEST, Moments
-from fedeffect.messages.proximal.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.messages.score.plan import FURTHEST
-from fedeffect.scoring.proximal.expansion import Expansion, in_own_arm
 from fedeffect.scoring.totals.weighted import Named, added
 from fedeffect.study.conditions import Mask
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.designs import models
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Category, Codes, Encoding, Number
 from fedeffect.messages.learner.problem import BLANK, CODE_LIMIT, CODE_UNIT, Model
@@ -64,26 +65,23 @@ def _recorded_model(index: int) -> str:
     return f"proxy {index} recorded"
 
 
-class Measures:
-    """A study's measures, treatment side first. It has none unless it names proxies."""
+class Models(models.Models):
+    """A study's measures, treatment side first."""
 
     def __init__(self, question: Question, encoding: Encoding) -> None:
-        first = len(question.proxies.treatment) if question.proxies else 0
+        assert question.proxies
+        first = len(question.proxies.treatment)
         self.all: list[Measure] = []
         for index, column in enumerate(encoding.proxies):
             room = _MOST_A_SIDE // (first if index < first else len(encoding.proxies) - first)
             levels = [None] if isinstance(column, Number) else range(1, max(len(column.levels), 2))[:room]
             self.all += [Measure(index, column, level, index >= first) for level in levels]
         self._blanks = [index for index, column in enumerate(encoding.proxies) if column.blanks]
-
-    @property
-    def models(self) -> list[Model]:
-        """Each measure's mean in each arm; then, for each proxy with blanks, its chance of a value."""
+        # Each measure's mean in each arm; then, for each proxy with blanks, its chance of a value.
         means = [Model(m.model, "identity" if m.level is None else "logistic", by_arm=True) for m in self.all]
-        return means + [Model(_recorded_model(index), "logistic", by_arm=True) for index in self._blanks]
+        self.models = means + [Model(_recorded_model(at), "logistic", by_arm=True) for at in self._blanks]
 
     def labels(self, codes: Codes) -> Floats:
-        """From the proxies' codes, a row for each of `models`."""
         values = [measure.label(codes[measure.index]) for measure in self.all]
         by_proxy = {measure.index: row for measure, row in zip(self.all, values, strict=True)}
         recorded = [~np.isnan(by_proxy[index]) for index in self._blanks]

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fedeffect.designs.proxies import bridges
+from fedeffect.designs.proxies.moments import MomentPlan, Moments
 from fedeffect.exact.linalg import diagonal, dot
 from fedeffect.exact.maths import Z_95, total
-from fedeffect.messages.proximal import bridges
-from fedeffect.messages.proximal.moments import MomentPlan, Moments
 
 _SURE = 3.0  # standard errors
 

@@ -9,10 +9,10 @@ from functools import lru_cache
 
 import numpy as np
 
+from fedeffect.designs.proxies.moments import MomentPlan
 from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.messages.learner import subgroup_models
-from fedeffect.messages.proximal.moments import MomentPlan
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.census import NOISE
 from fedeffect.messages.score.plan import PopulationPlan

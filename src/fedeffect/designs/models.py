@@ -1,0 +1,22 @@
+"""The shared models that a design needs beyond those of the treatment and the outcome."""
+
+import numpy as np
+
+from fedeffect.designs.parts import part_of
+from fedeffect.exact.maths import Floats
+from fedeffect.messages.cohort.encoding import Codes, Encoding
+from fedeffect.messages.learner.problem import Model
+from fedeffect.study.model import Question
+
+
+class Models:
+    def __init__(self, question: Question, encoding: Encoding) -> None:
+        self.models: list[Model] = []
+
+    def labels(self, codes: Codes) -> Floats:
+        """From the codes of the design's columns, a row for each of `models`, with NaN for a blank."""
+        return np.empty((0, codes.shape[1]))
+
+
+def models_of(question: Question, encoding: Encoding) -> Models:
+    return part_of(question.design.folder, Models)(question, encoding)

@@ -1,0 +1,31 @@
+"""A design's section of the study file, and what the rest of a study must know of the design."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, ClassVar
+
+from msgspec import Struct
+
+if TYPE_CHECKING:
+    from fedeffect.study.model import Study
+    from fedeffect.study.roles import Role
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    folder: ClassVar[str] = ""
+    rests_on_covariates: ClassVar[bool] = True
+    """Whether it assumes no unmeasured confounding."""
+    has_other_estimands: ClassVar[bool] = True
+    """Whether its weights can be tilted to give the effect in other populations too."""
+
+    @property
+    def columns(self) -> "tuple[tuple[Role, str], ...]":
+        """Those that it reads beyond the study's own. Sites encode them as they do covariates."""
+        return ()
+
+    def normalised(self, study: "Study") -> "Study":
+        """With names as tables hold them, and with the keys that the design implies."""
+        return study
+
+    def faults(self, study: "Study") -> Iterator[str]:
+        """Each reason why the study cannot be run with this design."""
+        yield from ()
