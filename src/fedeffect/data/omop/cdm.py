@@ -6,13 +6,17 @@ from typing import Literal, NamedTuple
 
 from fedeffect.study.omop.events import Domain
 
+Kind = Literal["id", "day", "number", "text"]
+
 
 class Field(NamedTuple):
     """A CDM column. A `day` counts from 1970, and an optional column that is absent is read as blank."""
 
     column: str
-    kind: Literal["id", "day", "number", "text"]
+    kind: Kind
     is_optional: bool = False
+    is_extra: bool = False
+    """Few criteria read it. So a fault in it stops no load, and its part is taken to lack it."""
 
 
 @dataclass(frozen=True)
@@ -31,35 +35,68 @@ _VALUE = {
 }
 
 
-def _events(name: str, concept: str, start: str, **others: Field) -> CdmTable:
-    source = Field(concept.replace("_concept_id", "_source_concept_id"), "id", True)
-    fields = {"person": _PERSON, "concept": Field(concept, "id"), "day": Field(start, "day")}
-    return CdmTable(name, {**fields, **others, "source": source})
+def _extra(column: str, kind: Kind = "id") -> Field:
+    return Field(column, kind, True, True)
+
+
+def _events(name: str, prefix: str, start: str, **others: Field) -> CdmTable:
+    fields = {"person": _PERSON, "concept": Field(f"{prefix}_concept_id", "id"), "day": Field(start, "day")}
+    origin = {
+        "source": _extra(f"{prefix}_source_concept_id"),
+        "type": _extra(f"{prefix}_type_concept_id"),
+        "visit": _extra("visit_occurrence_id"),
+    }
+    return CdmTable(name, fields | others | origin)
 
 
 EVENTS: Mapping[Domain, CdmTable] = {
-    "condition": _events("condition_occurrence", "condition_concept_id", "condition_start_date"),
+    "condition": _events(
+        "condition_occurrence",
+        "condition",
+        "condition_start_date",
+        last_day=_extra("condition_end_date", "day"),
+        status=_extra("condition_status_concept_id"),
+    ),
     "drug": _events(
         "drug_exposure",
-        "drug_concept_id",
+        "drug",
         "drug_exposure_start_date",
         last_day=Field("drug_exposure_end_date", "day", True),
         supply=Field("days_supply", "number", True),
+        quantity=_extra("quantity", "number"),
+        refills=_extra("refills", "number"),
     ),
-    "procedure": _events("procedure_occurrence", "procedure_concept_id", "procedure_date"),
-    "measurement": _events("measurement", "measurement_concept_id", "measurement_date", **_VALUE),
-    "observation": _events("observation", "observation_concept_id", "observation_date", **_VALUE),
-    "device": _events("device_exposure", "device_concept_id", "device_exposure_start_date"),
+    "procedure": _events(
+        "procedure_occurrence", "procedure", "procedure_date", last_day=_extra("procedure_end_date", "day")
+    ),
+    "measurement": _events(
+        "measurement",
+        "measurement",
+        "measurement_date",
+        **_VALUE,
+        low=_extra("range_low", "number"),
+        high=_extra("range_high", "number"),
+    ),
+    "observation": _events("observation", "observation", "observation_date", **_VALUE),
+    "device": _events(
+        "device_exposure",
+        "device",
+        "device_exposure_start_date",
+        last_day=_extra("device_exposure_end_date", "day"),
+    ),
     "visit": _events(
-        "visit_occurrence",
-        "visit_concept_id",
-        "visit_start_date",
-        last_day=Field("visit_end_date", "day", True),
+        "visit_occurrence", "visit", "visit_start_date", last_day=Field("visit_end_date", "day", True)
     ),
 }
 PERSON = CdmTable(
     "person",
-    {"person": _PERSON, "sex": Field("gender_concept_id", "id"), "born": Field("year_of_birth", "id")},
+    {
+        "person": _PERSON,
+        "sex": Field("gender_concept_id", "id"),
+        "born": Field("year_of_birth", "id"),
+        "race": _extra("race_concept_id"),
+        "ethnicity": _extra("ethnicity_concept_id"),
+    },
 )
 PERIOD = CdmTable(
     "observation_period",

@@ -20,8 +20,8 @@ _MOST_REDATED = 0.01  # of a column's records, that may be a day out with no que
 
 
 def tallies(table: CdmTable, spelling: Spelling) -> dict[str, Tally]:
-    """An empty one for each column of dates."""
-    dated = (field.column for field in table.fields.values() if field.kind == "day")
+    """An empty one for each column of dates. An extra one goes by its record's start."""
+    dated = (field.column for field in table.fields.values() if field.kind == "day" and not field.is_extra)
     return {column: Tally(spelling.reading(column)) for column in dated}
 
 

@@ -42,7 +42,8 @@ def _is_repeated(engine: Engine, table: CdmTable, part: str, whole: str) -> bool
 
     One that the part itself repeats says nothing, since a split may put some of its repeats anywhere.
     """
-    record = f"hash({', '.join(f'hash({name})::VARCHAR' for name in table.fields)})"
+    compared = (name for name, field in table.fields.items() if not field.is_extra)
+    record = f"hash({', '.join(f'hash({name})::VARCHAR' for name in compared)})"
 
     def counted(relation: str) -> str:
         return f"(SELECT {record} AS id, count(*) AS n FROM {relation} JOIN asked USING (person) GROUP BY id)"

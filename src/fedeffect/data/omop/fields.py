@@ -76,24 +76,26 @@ def check_columns(table: CdmTable, columns: Collection[str], where: object) -> N
 
 
 def typed(
-    table: CdmTable, stored: Mapping[str, Any], spelling: Spelling, readings: Readings, where: object
+    table: CdmTable, stored: dict[str, Any], spelling: Spelling, readings: Readings, where: object
 ) -> Any:
-    """One batch, from its columns by name."""
+    """One batch, from its columns by name. An extra one that cannot be read is taken out of `stored`."""
     rows = max(map(len, stored.values()), default=0)
     columns = {}
     for name, field in table.fields.items():
+        is_on_own_clock = field.kind != "day" or not field.is_extra or field.column in dict(spelling.times)
+        clock = (field if is_on_own_clock else table.fields["day"]).column
         try:
             cells = stored.get(field.column, pa.nulls(rows))
-            columns[name] = _values(field, cells, spelling, readings)
+            columns[name] = _values(field, cells, spelling, readings.get(clock) or spelling.reading(clock))
         except reading.UNREADABLE as error:
-            if field.kind == "day" and field.is_optional:
+            if field.is_extra:
+                del stored[field.column]
+                columns[name] = pa.nulls(rows, _TYPES[field.kind])
+            elif field.kind == "day" and field.is_optional:
                 columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), rows)
-                continue
-            if name == "source":  # which only ever adds to what a record's own concept says
-                columns[name] = pa.nulls(rows, _TYPES["id"])
-                continue
-            fault = fault_of(table, name, error)
-            raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
+            else:
+                fault = fault_of(table, name, error)
+                raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
     if "concept" in columns and not table.is_vocabulary:  # so that its source concept can still place it
         columns["concept"] = columns["concept"].fill_null(0)
     return pa.table(columns)
@@ -110,13 +112,13 @@ def fault_of(table: CdmTable, name: str, error: Exception | None = None) -> str:
     return fault
 
 
-def _values(field: Field, cells: Any, spelling: Spelling, readings: Readings) -> Any:
+def _values(field: Field, cells: Any, spelling: Spelling, clock: zones.Reading) -> Any:
     if cells.null_count == len(cells):
         return pa.nulls(len(cells), _TYPES[field.kind])
     if pa.types.is_dictionary(cells.type):
         cells = cells.dictionary_decode()
     if not reading.is_string(cells.type):
-        return _converted(field, cells, spelling, readings)
+        return _converted(field, cells, spelling, clock)
     cells = cells.cast(pa.string())
     if field.kind == "id":
         if not pc.ascii_is_decimal(cells).false_count:
@@ -126,12 +128,12 @@ def _values(field: Field, cells: Any, spelling: Spelling, readings: Readings) ->
         return reading.as_ids(reading.blanked(cells, [*USUAL_BLANKS, *words]))
     coded = cells.dictionary_encode()  # so that each different cell is read once
     coded.dictionary.validate(full=True)
-    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, readings).take(
+    return _converted(field, reading.blanked(coded.dictionary, USUAL_BLANKS), spelling, clock).take(
         coded.indices
     )
 
 
-def _converted(field: Field, cells: Any, spelling: Spelling, readings: Readings) -> Any:
+def _converted(field: Field, cells: Any, spelling: Spelling, clock: zones.Reading) -> Any:
     """The source's codes for a blank do not apply to ids: 999 may be a patient's number."""
     if field.kind == "id":
         return reading.as_ids(cells)
@@ -145,5 +147,5 @@ def _converted(field: Field, cells: Any, spelling: Spelling, readings: Readings)
         )
     written = zones.Moments(reading.as_dates(cells, spelling.date_order), zones.offsets(cells))
     blanks = pc.floor_temporal(datetimes.dates_among(spelling.missing, spelling.date_order), unit="day")
-    read = zones.read(written, readings.get(field.column) or spelling.reading(field.column), blanks)
+    read = zones.read(written, clock, blanks)
     return datetimes.as_days(read.shown)

@@ -79,14 +79,19 @@ class _Copy:
                     clocks.count(self.tallies[column], batch[column], spelling)
                 if self.reader.may_have_decimal_commas and not spelling.decimal:
                     self._note_marks(batch)
+                self.columns = tuple(column for column in self.columns if column in batch)
                 writer.write_table(rows)
                 self.rows += len(rows)
 
-    def _note_marks(self, batch: Mapping[str, Any]) -> None:
-        numbers = (each.column for each in self.reader.table.fields.values() if each.kind == "number")
-        for column in batch.keys() & numbers if self.marks != {"."} else ():
-            if marks := decimal_marks(as_text(batch[column].unique())):
+    def _note_marks(self, batch: dict[str, Any]) -> None:
+        for each in self.reader.table.fields.values() if self.marks != {"."} else ():
+            if each.kind != "number" or each.column not in batch:
+                continue
+            marks = decimal_marks(as_text(batch[each.column].unique()))
+            if marks and not each.is_extra:
                 self.marks = marks & (self.marks or marks)
+            elif marks and marks != {"."}:
+                del batch[each.column]
 
     def stored(self) -> StoredFile:
         return StoredFile(self.path.name, self.columns, self.rows, checksum(self.path))

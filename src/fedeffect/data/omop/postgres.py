@@ -132,7 +132,8 @@ def _listed(cursor: Any, schema: str, tables: list[cdm.CdmTable]) -> dict[str, T
             where = f"{_quoted(schema)}.{_quoted(name)}"
             if (reader := found.setdefault(table.name, TableReader(cursor, table, where))).where != where:
                 raise TableError(f"The PostgreSQL schema {schema!r} has the table {table.name} twice.")
-            if any(column.lower() == each.column for each in table.fields.values()):
+            wanted_fields = (each for each in table.fields.values() if is_granted or not each.is_extra)
+            if any(column.lower() == each.column for each in wanted_fields):
                 reader.columns[column.lower()] = _Column(_quoted(column), kind, is_granted)
     return found
 

@@ -76,6 +76,6 @@ def fault_of_tables(sight: Sight, design: Design, name: str, needed: set[Domain]
             return f"the site's table {table.name} has no column {table.fields['result'].column}."
         for field in (field for field in table.fields if tables.has_in_part(table, field)):
             is_read = {"result": concepts.results, "value": is_valued, "unit": is_valued}
-            if is_read.get(field, field != "source" and name in design.lasting):
+            if is_read.get(field, not table.fields[field].is_extra and name in design.lasting):
                 return f"a part of the site's table {table.name} has no column {table.fields[field].column}."
     return None

@@ -45,19 +45,22 @@ class _Mapping(NamedTuple):
     fillers: list[int]
 
 
-def records_of(tables: Tables, domain: Domain, among: Among | None, *, is_kept: bool = True) -> str:
-    """A subquery with the fields of that domain's table. Its `concept` is 0 if it has none.
+def records_of(
+    tables: Tables, domain: Domain, among: Among | None, people: Among | None = None, *, is_kept: bool = True
+) -> str:
+    """A subquery with the fields of that domain's table, and the concept that was `stored`.
 
-    `among` is of concepts or of people. Unless it `is_kept`, no later study will ask for the same rows.
+    Its `concept` is 0 if it has none. `among` is of concepts, source concepts or people.
     """
     if among and among.field == "concept":
         former = f"SELECT stored FROM meanings WHERE standard IN ({among.query})"
         among = Among("concept", f"({among.query}) UNION {former}")
     rows = (tables.read if is_kept else tables.scan)(cdm.EVENTS[domain], among)
-    return f"""(SELECT events.* REPLACE (coalesce(standard, concept, 0) AS concept),
+    return f"""(SELECT events.* REPLACE (coalesce(standard, concept, 0) AS concept), concept AS stored,
         standard IS NOT NULL AS is_mapped_anew FROM {rows} events
-        LEFT JOIN meanings ON stored = coalesce(concept, 0)
-            AND meanings.source = coalesce(events.source, 0))"""
+        LEFT JOIN meanings ON meanings.stored = coalesce(concept, 0)
+            AND meanings.source = coalesce(events.source, 0)
+        {f"WHERE person IN ({people.query})" if people else ""})"""
 
 
 def prepare(engine: Engine, tables: Tables, domains: Iterable[Domain]) -> dict[Domain, Unplaced]:
