@@ -25,6 +25,8 @@ class CdmTable:
     fields: Mapping[str, Field]
     """By the names that queries use."""
     is_vocabulary: bool = False
+    is_extra: bool = False
+    """Most studies do without it. So a fault in it stops no load, and the site is taken to lack it."""
 
 
 _PERSON = Field("person_id", "id")
@@ -45,6 +47,7 @@ def _events(name: str, prefix: str, start: str, **others: Field) -> CdmTable:
         "source": _extra(f"{prefix}_source_concept_id"),
         "type": _extra(f"{prefix}_type_concept_id"),
         "visit": _extra("visit_occurrence_id"),
+        "id": _extra(f"{name}_id"),
     }
     return CdmTable(name, fields | others | origin)
 
@@ -88,6 +91,23 @@ EVENTS: Mapping[Domain, CdmTable] = {
         "visit_occurrence", "visit", "visit_start_date", last_day=Field("visit_end_date", "day", True)
     ),
 }
+
+
+def _eras(prefix: str, **others: Field) -> CdmTable:
+    fields = {
+        "person": _PERSON,
+        "concept": Field(f"{prefix}_concept_id", "id"),
+        "day": Field(f"{prefix}_era_start_date", "day"),
+        "last_day": Field(f"{prefix}_era_end_date", "day"),
+        "id": _extra(f"{prefix}_era_id"),
+    }
+    return CdmTable(f"{prefix}_era", fields | others, is_extra=True)
+
+
+ERAS: Mapping[Domain, CdmTable] = {
+    "condition": _eras("condition", count=_extra("condition_occurrence_count", "number")),
+    "drug": _eras("drug", count=_extra("drug_exposure_count", "number"), gap=_extra("gap_days", "number")),
+}
 PERSON = CdmTable(
     "person",
     {
@@ -115,6 +135,7 @@ CONCEPT = CdmTable(
         "domain": Field("domain_id", "text", True),
         "kind": Field("concept_class_id", "text", True),
         "standard": Field("standard_concept", "text", True),
+        "invalid": _extra("invalid_reason", "text"),
     },
     is_vocabulary=True,
 )
@@ -132,6 +153,7 @@ RELATIONSHIP = CdmTable(
         "withdrawn": Field("invalid_reason", "text", True),
     },
     is_vocabulary=True,
+    is_extra=True,
 )
 VOCABULARY = CdmTable(
     "vocabulary",
@@ -146,7 +168,18 @@ CDM_SOURCE = CdmTable(
         "vocabulary": Field("vocabulary_version", "text", True),
     },
 )
-TABLES = (PERSON, PERIOD, DEATH, *EVENTS.values(), CONCEPT, ANCESTOR, RELATIONSHIP, VOCABULARY, CDM_SOURCE)
+TABLES = (
+    PERSON,
+    PERIOD,
+    DEATH,
+    *EVENTS.values(),
+    *ERAS.values(),
+    CONCEPT,
+    ANCESTOR,
+    RELATIONSHIP,
+    VOCABULARY,
+    CDM_SOURCE,
+)
 
 SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""

@@ -46,7 +46,7 @@ def _is_repeated(engine: Engine, table: CdmTable, part: str, whole: str) -> bool
     record = f"hash({', '.join(f'hash({name})::VARCHAR' for name in compared)})"
 
     def counted(relation: str) -> str:
-        return f"(SELECT {record} AS id, count(*) AS n FROM {relation} JOIN asked USING (person) GROUP BY id)"
+        return f"(SELECT {record} AS id, count(*) AS n FROM {relation} JOIN asked USING (person) GROUP BY 1)"
 
     [(records, repeated)] = engine.rows(
         f"""WITH asked AS MATERIALIZED (

@@ -50,7 +50,7 @@ class Extracts(Tables):
             earlier = np.concatenate([ids[:0], *(each.ids for each in extracts[:place])])
             rows = self._rows(table, extract, parts)
             if len(repeated := extract.ids[np.isin(extract.ids, earlier)]):
-                rows = f"FROM ({rows}) ANTI JOIN {self._listed(repeated)} ON id = {among.field}"
+                rows = f"FROM ({rows}) ANTI JOIN {self._listed(repeated)} ids ON ids.id = {among.field}"
             queries.append(rows)
         return f"({' UNION ALL '.join(queries)})"
 

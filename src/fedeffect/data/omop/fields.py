@@ -1,6 +1,6 @@
 """Gives stored rows of an OMOP table the names and types that queries use."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any, NamedTuple
 

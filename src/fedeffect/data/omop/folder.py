@@ -61,7 +61,7 @@ def table_files(folder: Path) -> dict[str, list[Path]]:
             named.setdefault(found[1], {})[path] = found[2]
     tables = {}
     for name, endings in named.items():
-        with suppress(TableError) if name == cdm.RELATIONSHIP.name else nullcontext():  # as in `loader.load`
+        with suppress(TableError) if _NAMES[name].is_extra else nullcontext():
             if files := _files(folder, name, endings):
                 tables[name] = files
     for table in (cdm.PERSON, cdm.PERIOD):

@@ -121,8 +121,9 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
             copy.path.unlink(missing_ok=True)
     if not source.postgres:
         faults |= _misplaced(store, source, _by_table(sound), allowance)
-    if faults.pop(cdm.RELATIONSHIP.name, None):  # it only adds to what the others say, so it stops no site
-        tables.pop(cdm.RELATIONSHIP.name, None)
+    for table in cdm.TABLES:
+        if table.is_extra and faults.pop(table.name, None) is not None:
+            tables.pop(table.name, None)
     index = replace(store.index, tables=tables, faults=faults)
     checked.write(folder / INDEX, [msgspec.json.encode(index)])
     return Store(folder, index), state

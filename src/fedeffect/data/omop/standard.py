@@ -46,19 +46,26 @@ class _Mapping(NamedTuple):
 
 
 def records_of(
-    tables: Tables, domain: Domain, among: Among | None, people: Among | None = None, *, is_kept: bool = True
+    tables: Tables,
+    domain: Domain,
+    among: Among | None,
+    people: Among | None = None,
+    *,
+    as_stored: bool = False,
+    is_kept: bool = True,
 ) -> str:
     """A subquery with the fields of that domain's table, and the concept that was `stored`.
 
-    Its `concept` is 0 if it has none. `among` is of concepts, source concepts or people.
+    Its `concept` is 0 if it has none. `among` is of concepts, source concepts or people. If they are read
+    `as_stored`, no concept is mapped, and each record has one row.
     """
-    if among and among.field == "concept":
+    if among and among.field == "concept" and not as_stored:
         former = f"SELECT stored FROM meanings WHERE standard IN ({among.query})"
         among = Among("concept", f"({among.query}) UNION {former}")
     rows = (tables.read if is_kept else tables.scan)(cdm.EVENTS[domain], among)
     return f"""(SELECT events.* REPLACE (coalesce(standard, concept, 0) AS concept), concept AS stored,
         standard IS NOT NULL AS is_mapped_anew FROM {rows} events
-        LEFT JOIN meanings ON meanings.stored = coalesce(concept, 0)
+        LEFT JOIN meanings ON NOT {as_stored} AND meanings.stored = coalesce(concept, 0)
             AND meanings.source = coalesce(events.source, 0)
         {f"WHERE person IN ({people.query})" if people else ""})"""
 

@@ -105,5 +105,7 @@ class Store:
 
 
 def _readable(access: Access) -> list[cdm.CdmTable]:
-    closed = [table for domain, table in cdm.EVENTS.items() if domain not in access.domains]
+    closed = [
+        table for domain, table in (*cdm.EVENTS.items(), *cdm.ERAS.items()) if domain not in access.domains
+    ]
     return [table for table in cdm.TABLES if table not in closed]

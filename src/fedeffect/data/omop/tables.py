@@ -56,5 +56,5 @@ class Tables:
         files = (quoted(glob.escape(str(self.store.folder / file.name))) for file in self.store.files(table))
         rows = f"read_parquet([{', '.join(files)}], hive_partitioning = false) stored"
         if among:  # an inner join, so that the other columns are decoded only for the rows that match
-            rows += f" JOIN (SELECT DISTINCT * FROM ({among.query})) wanted(id) ON wanted.id = {among.field}"
+            rows += f" JOIN (SELECT DISTINCT * FROM ({among.query})) ids(sought) ON sought = {among.field}"
         return f"(SELECT stored.* FROM {rows})"
