@@ -24,19 +24,17 @@ from benchmarks.accuracy.product import memory_table
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.coordinator.compute import jobs
-from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.disclosure.outgoing import outgoing
-from fedeffect.disclosure.sealing.alone import open_alone
 from fedeffect.disclosure.sealing.batches import partition
-from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, address, new_key
+from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, address_sections, new_key
 from fedeffect.disclosure.sealing.opening import Opening
 from fedeffect.disclosure.sealing.shares import give
 from fedeffect.disclosure.sealing.totals import OpenedBatch, packed, totals_of
 from fedeffect.exact.message import Message, sha256
-from fedeffect.local.inprocess import standing_of
+from fedeffect.local.inprocess import _opened, standing_of
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.sealed import Label
-from fedeffect.messages.summaries import sealed_layout
+from fedeffect.messages.sections import joined, sections_of
+from fedeffect.messages.summaries import has_sums, labels_of, sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site.answers import answer
@@ -82,8 +80,7 @@ def record(world, folder, workers):
                 return
             asked = decoded(request)
             summaries = {site: outgoing(asked, site, draft, LIMITS).summary for site, draft in drafts.items()}
-            layout = sealed_layout(asked)
-            opening = layout and open_alone(layout, summaries, LIMITS.secret, groups_of(asked, summaries))
+            opening = _opened(asked, summaries, LIMITS)
             step = next_step(replace(step, totals=totals_of(asked, summaries, opening)), summaries)
 
 
@@ -113,8 +110,7 @@ class Replay:
         paths = {site: self._stored(summary.encode()) for site, summary in summaries.items()}
         self.bytes["Summaries"] += sum(path.stat().st_size for path in paths.values())
         request = self._stored(request)
-        layout = sealed_layout(asked)
-        opening = layout and self._stored(self._open(layout, request, summaries, paths))
+        opening = self._stored(self._open(asked, request, summaries, paths)) if has_sums(asked) else None
         if not round.final:
             with self._timing("Adding up and planning"):
                 return jobs.following(round, request, self._stored(memo), paths, opening)
@@ -124,26 +120,30 @@ class Replay:
         self.bytes["The estimate"] = len(estimate)
         return Estimate.decode(estimate)
 
-    def _open(self, layout, request, summaries, paths):
+    def _open(self, asked, request, summaries, paths):
         with self._timing("Sites: envelopes"):
             envelopes = {
-                site: address(SCOPE, Label.of(layout, site, each), LIMITS.secret, self._keys)
+                site: address_sections(SCOPE, labels_of(asked, site, each), LIMITS.secret, self._keys)
                 for site, each in summaries.items()
             }
         self.bytes["Envelopes"] += len(msgspec.msgpack.encode(list(envelopes.values())))
         with self._timing("Labels and groups"):
-            sealed = jobs.sealed_sites(request, paths)
+            sections = jobs.sealed_sites(request, paths)
         with self._timing("Opening"):
-            batches = partition((), sealed.labels, sealed.groups)
-            opening = Opening(SCOPE, batches, sealed.labels, envelopes, self._keys, layout.words)
-            while wanted := opening.wanted():
-                for seat, each in wanted.items():
-                    shares = give(layout, batches, each, self._holders[seat])
-                    opening.hear(seat, each, shares)
-                    self.bytes["Calls for shares"] += bool(seat) * len(msgspec.msgpack.encode((each, shares)))
-        return packed(
-            OpenedBatch(batch.sites, 0, share) for batch, share in opening.shares().items()
-        ).encode()
+            opened = {each.section: self._open_section(asked, each, envelopes) for each in sections}
+        return joined(opened).encode()
+
+    def _open_section(self, asked, sealed, envelopes):
+        layout = sealed_layout(sections_of(asked)[sealed.section].request)
+        scope = msgspec.structs.replace(SCOPE, section=sealed.section)
+        batches = partition((), sealed.labels, sealed.groups)
+        opening = Opening(scope, batches, sealed.labels, envelopes, self._keys, layout.words)
+        while wanted := opening.wanted():
+            for seat, each in wanted.items():
+                shares = give(layout, batches, each, self._holders[seat])
+                opening.hear(seat, each, shares)
+                self.bytes["Calls for shares"] += bool(seat) * len(msgspec.msgpack.encode((each, shares)))
+        return packed(OpenedBatch(batch.sites, 0, share) for batch, share in opening.shares().items())
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})

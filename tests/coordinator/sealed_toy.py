@@ -109,9 +109,8 @@ class SealedCompute(ToyCompute):
         labels = {
             site: Label.of(LAYOUT, site, each) for site, each in (await self._messages(summaries)).items()
         }
-        return SealedSites(
-            labels, {site: site.startswith("odd") and site for site in summaries}, LAYOUT.words, LAYOUT
-        )
+        groups = {site: site.startswith("odd") and site for site in summaries}
+        return [SealedSites(labels, groups, LAYOUT.words, LAYOUT)]
 
     async def shares(self, wanted, fixed, addressee):
         await asyncio.sleep(self.took_s / 5)

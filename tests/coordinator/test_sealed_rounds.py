@@ -23,7 +23,7 @@ class NobodySeals(ToyCompute):
         return replace(await super().next(round, summaries, opening), sealed=True)
 
     async def sealed_sites(self, round, summaries):
-        return SealedSites({}, {}, 1, None)
+        return [SealedSites({}, {}, 1, None)]
 
 
 class SomeSeal(SealedCompute):

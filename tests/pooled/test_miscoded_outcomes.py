@@ -4,7 +4,8 @@ import pytest
 
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
-from fedeffect.messages.request import Header, essence, header_of
+from fedeffect.messages.request import Header, header_of
+from fedeffect.messages.sections import essence
 from tests.estimation.pipeline.declaring import declaring, lines_in
 from tests.estimation.pipeline.wards import BINARY, EXACT, entry, run, study, tables, wards
 from tests.pooled import hospitals

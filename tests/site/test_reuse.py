@@ -1,7 +1,7 @@
 """Studies that differ only in subgroups or modifiers share every round but Census and Score, and its fitted
 models."""
 
-from fedeffect.messages import request
+from fedeffect.messages.sections import essence
 from fedeffect.planning.planner import first_step
 from tests.site.harness import Hospital, patients, question
 
@@ -49,5 +49,5 @@ def test_any_other_change_is_a_different_request():
         {"covariates": ("age",)},
         {"negative_controls": ("n > 9",)},
     ]
-    essences = {request.essence(first_step(question(**each)).request) for each in changes}
+    essences = {essence(first_step(question(**each)).request) for each in changes}
     assert len(essences) == len(changes)

@@ -24,13 +24,13 @@ from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.outgoing import outgoing
-from fedeffect.disclosure.sealing.envelopes import Scope, address
+from fedeffect.disclosure.sealing.envelopes import Scope, address_sections
 from fedeffect.exact.message import Message
 from fedeffect.identity.home import Home
 from fedeffect.messages import pooled
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.sealed import Label
-from fedeffect.messages.summaries import sealed_layout
+from fedeffect.messages.sections import asked_of
+from fedeffect.messages.summaries import has_sums, labels_of
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.budget import opened_in
 from fedeffect.site.release.link import ANSWERS_AT_ONCE
@@ -61,8 +61,9 @@ class SharedTable:
         self.registration = catalogue.registration(table, columns, columns, self._limits, Workspace(folder))
 
     async def draft(self, task: site_api.Task, request: Message, site: str) -> Draft:
-        is_speaker = task.step == "learn" and bool(pooled.open_shapes(request, site))
-        key = task.request, is_speaker
+        sections = asked_of(request, site)
+        is_speaker = task.step == "learn" and any(pooled.open_shapes(its, site) for its in sections.values())
+        key = task.request, is_speaker, *sections
         if key not in self._drafts:
             workspace = Workspace(self._folder / task.study, memo=self._memo)
             work = _computing.submit(answers.answer, request, site, self._table, self._limits, workspace)
@@ -176,13 +177,12 @@ class _Site:
             return routes.REFUSE, refusal, {}
         summary = outgoing(request, self._name, draft, self._limits).summary
         body = summary.encode()
-        layout = sealed_layout(request)
-        if layout is None:
+        if not has_sums(request):
             return routes.SUMMARY, body, {}
         committee = self._committee
         scope = Scope(task.study, task.request, committee.era, opened_in(task, request))
-        label = Label.of(layout, self._name, summary)
-        envelopes = address(scope, label, self._limits.secret, committee.keys)
+        labels = labels_of(request, self._name, summary)
+        envelopes = address_sections(scope, labels, self._limits.secret, committee.keys)
         return routes.SUMMARY, body, {"parcel": Parcel(committee.digest, envelopes).encode()}
 
 

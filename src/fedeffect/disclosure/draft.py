@@ -33,6 +33,16 @@ class Draft:
     """The exact vector, in a round that has a sealed layout. `summary` is then the open part."""
     further_noise: float = 1.0
     """The multiple of the layout's noise that the site finds its sums to need."""
+    sections: Mapping[int, "Draft"] = field(default_factory=dict)
+    """If the round has several: the draft of each that the site is asked, by its place."""
+
+    @classmethod
+    def of_sections(cls, sections: Mapping[int, "Draft"]) -> "Draft":
+        cells = {
+            f"{place}/{name}": its for place, each in sections.items() for name, its in each.cells.items()
+        }
+        parts = tuple(part for each in sections.values() for part in each.parts)
+        return cls(Message(), cells, parts, sections=sections)
 
 
 def fits(parts: Iterable[PartSize], limits: Limits) -> bool:

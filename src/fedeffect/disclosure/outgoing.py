@@ -14,12 +14,18 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages import sealed, summaries
 from fedeffect.messages.layout import require
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import encoded, essence, header_of
+from fedeffect.messages.request import encoded, header_of
+from fedeffect.messages.sections import asked_of, essence, joined
 
 
 def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Protected:
     """A pure function, so that asking again gives the same bytes and teaches nothing new."""
     header = header_of(request)
+    if header.sections:
+        asked = asked_of(request, site).items()
+        return Protected(
+            joined({at: outgoing(its, site, draft.sections[at], limits).summary for at, its in asked})
+        )
     layout = summaries.sealed_layout(request)
     if layout is None:
         return protect(request, site, draft.summary, limits)

@@ -9,7 +9,8 @@ from fedeffect.disclosure.profile import noisy_profile
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import essence, header_of
+from fedeffect.messages.request import header_of
+from fedeffect.messages.sections import essence
 
 
 @dataclass(frozen=True)

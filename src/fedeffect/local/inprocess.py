@@ -15,10 +15,11 @@ from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.disclosure.sealing.alone import open_alone
-from fedeffect.disclosure.sealing.totals import IMPOSSIBLE, impossible_sites, totals_of
+from fedeffect.disclosure.sealing.totals import IMPOSSIBLE, impossible_in, totals_of
 from fedeffect.exact.message import Message
 from fedeffect.messages import summaries as shapes
 from fedeffect.messages.protocol import ImpossibleTotal, Limits, NonContributor, NotEstimable
+from fedeffect.messages.sections import answered, joined
 from fedeffect.messages.summaries import check_summary
 from fedeffect.planning.cohort.bound import bounding_columns
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
@@ -110,7 +111,8 @@ def run_study(
             try:
                 totals = totals_of(request, summaries, opening)
             except ImpossibleTotal:
-                for site in _impossible(request, summaries, limits):
+                probes = _opened(request, summaries, limits, probes=True)
+                for site in impossible_in(request, summaries, probes or Message()):
                     del summaries[site]
                     non_contributors[site] = NonContributor(
                         site=site, status="not_estimable", reason=IMPOSSIBLE, rows=tables[site].rows
@@ -121,18 +123,17 @@ def run_study(
             step = next_step(replace(step, totals=totals), summaries)
 
 
-def _opened(request: Message, summaries: Mapping[str, Message], limits: Limits) -> Message | None:
-    layout = shapes.sealed_layout(request)
-    if layout is None or not summaries:
-        return None
-    return open_alone(layout, summaries, limits.secret, groups_of(request, summaries))
-
-
-def _impossible(request: Message, summaries: Mapping[str, Message], limits: Limits) -> list[str]:
-    layout = shapes.sealed_layout(request)
-    assert layout is not None
-    probes = open_alone(layout, summaries, limits.secret, {site: site for site in summaries}, probes=True)
-    return impossible_sites(layout, summaries, probes)
+def _opened(
+    request: Message, summaries: Mapping[str, Message], limits: Limits, probes: bool = False
+) -> Message | None:
+    """What the coordinators would store for this round, if any of its summaries is sealed."""
+    openings = {}
+    for place, (section, its) in enumerate(answered(request, summaries)):
+        if its and (layout := shapes.sealed_layout(section)):
+            groups = {site: site for site in its} if probes else groups_of(section, its)
+            if opening := open_alone(layout, its, limits.secret, groups, probes):
+                openings[place] = opening
+    return joined(openings) if openings else None
 
 
 def standing_of(table: Table, question: Question, limits: Limits, workspace: Workspace) -> RegisteredSite:

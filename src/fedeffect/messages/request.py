@@ -1,13 +1,13 @@
 """What a request says, apart from the nuisance models' own part of it."""
 
-from typing import Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.dictionary.studies import entries_for
-from fedeffect.exact.message import Message, sha256
+from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.conventions import Convention
 from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.cohort.provenance import UsualOutcome
@@ -20,6 +20,22 @@ from fedeffect.support.caching import once_for_each
 
 SHARED_STEPS = ("profile", "learn")
 """The rounds whose answers are computed from the request's core alone."""
+
+
+MOST_SECTIONS = 4
+
+
+class Varied(msgspec.Struct, frozen=True):
+    """All in which one of a round's sections differs from the others: see `sections.py`."""
+
+    step: Literal["learn", "census"]
+    sites: tuple[str, ...] | None
+    groups: tuple[tuple[str, ...], ...]
+    indicators: tuple[int, ...]
+    fits_others: bool
+    models: dict[str, Any]
+    arrays: dict[str, str]
+    """The name under which the round's request has each."""
 
 
 class Header(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -58,6 +74,12 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
+    sections: Annotated[tuple[Varied, ...], msgspec.Meta(max_length=MOST_SECTIONS)] = ()
+    """If a Learn or Census round asks several things."""
+
+    def __post_init__(self) -> None:
+        if self.sections and (self.dry_run or self.step not in ("learn", "census")):
+            raise ValueError("this round can have no sections")
 
     @property
     def family(self) -> int:
@@ -87,12 +109,6 @@ def with_header(request: Message, header: Header) -> Message:
 
 def question_of(request: Message) -> Question:
     return header_of(request).question
-
-
-@once_for_each
-def essence(request: Message) -> str | None:
-    """A hash of all that a Profile or Learn answer is computed from, or None for another round."""
-    return sha256(core_of(request).encode()) if header_of(request).step in SHARED_STEPS else None
 
 
 @once_for_each

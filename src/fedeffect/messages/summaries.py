@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from fedeffect.messages import layout, pooled, sealed
 from fedeffect.messages.cohort import profile_summary, provenance
 from fedeffect.messages.cohort.dry_run_summary import dry_run_layout
 from fedeffect.messages.request import header_of
+from fedeffect.messages.sections import asked_of, joined, section_in, sections_of
 from fedeffect.messages.sums import Layout
 from fedeffect.support.caching import once_for_each
 
@@ -20,7 +22,7 @@ _LEAST_SHARE = 2.0**-14  # so that the noise stays well above a part's unit
 
 @once_for_each
 def sealed_layout(request: Message) -> Layout | None:
-    """The additive sums that a round asks for beside its open part, if it asks for any.
+    """The additive sums that a round, or one of its sections, asks for beside its open part, if any.
 
     Where answers are shared between studies, it must follow from the request's core alone.
     """
@@ -28,6 +30,16 @@ def sealed_layout(request: Message) -> Layout | None:
     if header.step == "profile":
         return dry_run_layout(header.question) if header.dry_run else None
     return pooled.sums_layout(request)
+
+
+def has_sums(request: Message) -> bool:
+    return header_of(request).step != "profile" or header_of(request).dry_run
+
+
+def labels_of(request: Message, site: str, summary: Message) -> dict[int, sealed.Label]:
+    """Of a sealed summary's sections, by their places."""
+    layouts = {place: sealed_layout(its) for place, its in asked_of(request, site).items()}
+    return {at: sealed.Label.of(its, site, section_in(summary, at)) for at, its in layouts.items() if its}
 
 
 def unsealed_layout(request: Message, summary: Message) -> Layout:
@@ -69,13 +81,31 @@ def _open_shapes(request: Message, site: str) -> layout.Shapes:
     return {**pooled.open_shapes(request, site), **stated}
 
 
+def _blank(sections: Mapping[int, Message], site: str) -> Message:
+    return joined(
+        {place: Message(arrays=layout.zeros(_shapes(its, site))) for place, its in sections.items()}
+    )
+
+
 def summary_bytes(request: Message, site: str) -> int:
     """The exact size of the site's encoded summary, whatever its rows."""
-    return len(Message(arrays=layout.zeros(_shapes(request, site))).encode())
+    return len(_blank(asked_of(request, site), site).encode())
+
+
+def most_summary_bytes(request: Message, site: str) -> int:
+    """The same, if it were asked every section. That is the same for all the sites of a round."""
+    return len(_blank(dict(enumerate(each.request for each in sections_of(request))), site).encode())
 
 
 def check_summary(request: Message, site: str, summary: Message) -> None:
     """Raises BadSummary unless its shape, size and range are right."""
+    if header_of(request).sections:
+        sections = {place: section_in(summary, place) for place in asked_of(request, site)}
+        is_asked = sections and not summary.meta and joined(sections).arrays.keys() == summary.arrays.keys()
+        layout.require(bool(is_asked), "it has more than the round asks of this site")
+        for place, its in asked_of(request, site).items():
+            check_summary(its, site, sections[place])
+        return
     layout.check_shapes(_shapes(request, site), summary)
     if sums := sealed_layout(request):
         sealed.check(sums, summary)

@@ -221,3 +221,5 @@ class Total:
     """Of the noise on each entry of `sums`."""
     min_cell: int = 0
     """The highest that its sites ask for."""
+    section: int = 0
+    """Of its round."""

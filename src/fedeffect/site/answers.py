@@ -18,6 +18,7 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.provenance import with_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import SHARED_STEPS, Header, core_of, header_of, with_header
+from fedeffect.messages.sections import asked_of
 from fedeffect.site import pooled_answers
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.omop.events import CohortTable
@@ -61,6 +62,9 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     For a study of OMOP tables, the table is a `CohortTable`.
     """
     header = header_of(request)
+    if header.sections:
+        sections = asked_of(request, site).items()
+        return Draft.of_sections({at: answer(its, site, table, limits, workspace) for at, its in sections})
     if not header.question.is_omop or header.step not in ("profile", "score"):
         return _answer(request, site, table, limits, workspace)
     compiled = cast(CohortTable, table)

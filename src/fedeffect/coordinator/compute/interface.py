@@ -35,7 +35,7 @@ class EncodedStep:
 
 @dataclass(frozen=True)
 class SealedSites:
-    """The sites whose summaries in a round are sealed, the group of each, and their layout's `words`."""
+    """The sites whose summaries in a section are sealed, the group of each, and their layout's `words`."""
 
     labels: Mapping[str, Label]
     groups: Mapping[str, Hashable]
@@ -44,6 +44,7 @@ class SealedSites:
     """See `merging.counting`."""
     raised: Mapping[str, int] = field(default_factory=dict)
     """See `batches.raised_by_budgets`."""
+    section: int = 0
 
 
 class ComputeError(Exception):
@@ -80,7 +81,8 @@ class Compute(Protocol):
     ) -> EncodedStep:
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 
-    async def sealed_sites(self, round: Round, summaries: Summaries) -> SealedSites: ...
+    async def sealed_sites(self, round: Round, summaries: Summaries) -> Sequence[SealedSites]:
+        """For each of the round's sections."""
 
     async def shares(self, wanted: "Wanted", fixed: Sequence[Batch], addressee: "Addressee") -> "Shares":
         """This coordinator's part of an opening. Raises `Refused`."""

@@ -24,12 +24,13 @@ from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, S
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import raised_by_budgets
 from fedeffect.disclosure.sealing.merging import counting
-from fedeffect.disclosure.sealing.totals import impossible_sites, totals_of
+from fedeffect.disclosure.sealing.totals import impossible_in, totals_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.protocol import ImpossibleTotal, NonContributor, NotEstimable
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label, is_sealed
-from fedeffect.messages.summaries import sealed_layout
+from fedeffect.messages.sections import answered
+from fedeffect.messages.summaries import has_sums, sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.planning.step import Step
@@ -94,8 +95,12 @@ def first(
     return _plan(first_step(question, registered, dry_run))
 
 
-def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
-    asked, answers = _round(request, tuple(sorted(summaries.items())))
+def sealed_sites(request: Path, summaries: Paths) -> list[SealedSites]:
+    sections = answered(*_round(request, tuple(sorted(summaries.items()))))
+    return [_sealed_sites(*section, place) for place, section in enumerate(sections)]
+
+
+def _sealed_sites(asked: Message, answers: Mapping[str, Message], place: int) -> SealedSites:
     layout = sealed_layout(asked)
     assert layout is not None
     labels = {site: Label.of(layout, site, each) for site, each in answers.items() if is_sealed(each)}
@@ -104,14 +109,13 @@ def sealed_sites(request: Path, summaries: Paths) -> SealedSites:
         groups_of(asked, answers) if labels else {},
         layout.words,
         counting(layout),
-        raised_by_budgets(answers),
+        raised_by_budgets(answers) if header_of(asked).step == "score" else {},
+        place,
     )
 
 
 def impossible(request: Path, summaries: Paths, probes: Path) -> list[str]:
-    layout = sealed_layout(_read(request))
-    assert layout is not None
-    return impossible_sites(layout, _Summaries(summaries), _read(probes))
+    return impossible_in(_read(request), _Summaries(summaries), _read(probes))
 
 
 def following(
@@ -189,7 +193,7 @@ def _round(request: Path, summaries: tuple[tuple[str, Path], ...]) -> tuple[Mess
 
 def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
-    sealed = sealed_layout(Message.decode(request)) is not None
+    sealed = has_sums(Message.decode(request))
     return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
 
 

@@ -30,7 +30,8 @@ from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted, give
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.messages.protocol import BadSummary, NonContributor
-from fedeffect.messages.summaries import check_summary, cohort_rows, sealed_layout, summary_bytes
+from fedeffect.messages.sections import sections_of
+from fedeffect.messages.summaries import check_summary, cohort_rows, most_summary_bytes, sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question, StudyError
 from fedeffect.support.faults import is_inherent
@@ -92,7 +93,7 @@ class Workers:
         """Runs in a thread and not a worker, since it is quick and a submission waits for it."""
         return await self.aside(analyst, partial(jobs.first, question, registered, dry_run))
 
-    async def sealed_sites(self, round: Round, summaries: Summaries) -> SealedSites:
+    async def sealed_sites(self, round: Round, summaries: Summaries) -> Sequence[SealedSites]:
         request = await self._ledger.file_path(round.request)
         return await self._run(jobs.sealed_sites, request, await self._ledger.file_paths(summaries))
 
@@ -151,7 +152,7 @@ class Workers:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""
 
         async def size() -> int:
-            return await asyncio.to_thread(summary_bytes, await self._request(round.request), site)
+            return await asyncio.to_thread(most_summary_bytes, await self._request(round.request), site)
 
         return await self._sizes.get(round.request, size)
 
@@ -193,7 +194,8 @@ class Workers:
 
 
 def _shares(request: Message, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
-    layout = sealed_layout(request)
+    sections, place = sections_of(request), wanted.scope.section
+    layout = sealed_layout(sections[place].request) if place < len(sections) else None
     if layout is None:
         raise Refused("This request asks for no sealed sums.")
     return give(layout, fixed, wanted, addressee)

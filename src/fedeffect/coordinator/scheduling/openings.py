@@ -32,6 +32,7 @@ from fedeffect.disclosure.sealing.totals import OpenedBatch, packed, unpacked
 from fedeffect.exact.message import Message
 from fedeffect.ledger import Ledger, MissingFile, Request, Unavailable
 from fedeffect.ledger.tasks import pages
+from fedeffect.messages.sections import joined
 from fedeffect.messages.sums import Vector
 from fedeffect.study.model import StudyError
 from fedeffect.wire.committee import Committee, Parcel, circumstances
@@ -105,8 +106,8 @@ class Opener:
         summaries = rounds.summaries(participants)
         if not (round.sealed and summaries):
             return Opened()
-        sealed = await self._compute.sealed_sites(round, summaries)
-        if not sealed.labels:
+        sections = [each for each in await self._compute.sealed_sites(round, summaries) if each.labels]
+        if not sections:
             return Opened()
         if round.counts_cohorts:
             await self._replace_stopgaps(active)
@@ -116,32 +117,45 @@ class Opener:
         if active.stage.missed_planning and not round.scant:
             aim = "adds"
         published = await self._published(active)
-        try:
-            return await self._open(active, round, sealed, participants, published, aim, is_last)
-        except KeysLost:  # so each published batch must stay as it is
-            homes = {site: at for at, batch in enumerate(published) for site in batch.sites}
-            apart = {site: (group, homes.get(site)) for site, group in sealed.groups.items()}
-            sealed, aim = dataclasses.replace(sealed, groups=apart), "adds" if is_last else aim
-            return await self._open(active, round, sealed, participants, published, aim, is_last)
+
+        async def of_section(sealed: SealedSites) -> tuple[Message, Opened]:
+            try:
+                return await self._open(active, round, sealed, participants, published, aim, is_last)
+            except KeysLost:  # so each published batch must stay as it is
+                homes = {site: at for at, batch in enumerate(published) for site in batch.sites}
+                apart = {site: (group, homes.get(site)) for site, group in sealed.groups.items()}
+                sealed, then = dataclasses.replace(sealed, groups=apart), "adds" if is_last else aim
+                return await self._open(active, round, sealed, participants, published, then, is_last)
+
+        openings = {}
+        results = await asyncio.gather(*map(of_section, sections), return_exceptions=True)
+        for sealed, result in zip(sections, results, strict=True):
+            if isinstance(result, BaseException):
+                raise result
+            openings[sealed.section], last = result  # which matters only for Score and for a Census
+        return last._replace(file=await self._ledger.put_file(joined(openings).encode()))
 
     async def set_aside_impossible(
         self, active: ActiveStudy, round: Round, participants: Participants
     ) -> bool:
         """Probes the sealing sites that no version has counted, and says whether any has impossible sums."""
         summaries, found = rounds.summaries(participants), []
-        sealed = await self._compute.sealed_sites(round, summaries)
-        alone = [Batch.of([label]) for site, label in sealed.labels.items() if site not in active.counted]
-        for page in pages(alone, PROBES_AT_ONCE):
-            shares = await self._shares(active, self._scope(active, round), page, sealed, probes=True)
-            probes = packed(OpenedBatch(batch.sites, 0, share) for batch, share in shares.items())
-            file = await self._ledger.put_file(probes.encode())
-            found += await self._compute.impossible_sites(round, summaries, file)
-        for site in found:
+        for sealed in await self._compute.sealed_sites(round, summaries):
+            alone = [Batch.of([label]) for site, label in sealed.labels.items() if site not in active.counted]
+            for page in pages(alone, PROBES_AT_ONCE):
+                shares = await self._shares(
+                    active, self._scope(active, round, sealed), page, sealed, probes=True
+                )
+                probes = packed(OpenedBatch(batch.sites, 0, share) for batch, share in shares.items())
+                file = await self._ledger.put_file(joined({sealed.section: probes}).encode())
+                found += await self._compute.impossible_sites(round, summaries, file)
+        for site in dict.fromkeys(found):
             self._void(active, site, rounds.BAD_SUMS)
         return bool(found)
 
-    def _scope(self, active: ActiveStudy, round: Round) -> Scope:
-        return Scope(active.id, round.request, self._ledger.era, 0 if round.final else round.number)
+    def _scope(self, active: ActiveStudy, round: Round, sealed: SealedSites) -> Scope:
+        number = 0 if round.final else round.number
+        return Scope(active.id, round.request, self._ledger.era, number, sealed.section)
 
     async def _replace_stopgaps(self, active: ActiveStudy) -> None:
         """Asks again the sites that could not seal, and now may. Without them, the total of a small site that
@@ -178,9 +192,9 @@ class Opener:
         published: Sequence[OpenedBatch],
         aim: Aim,
         is_last: bool,
-    ) -> Opened:
+    ) -> tuple[Message, Opened]:
         """The last version's batches are kept before any others, and need no key again."""
-        scope = self._scope(active, round)
+        scope = self._scope(active, round, sealed)
         known = {(batch.sites, batch.repeat): batch for batch in published}
         merging = Merging(sealed.counting, sealed.labels, aim != "reserves", is_last)
 
@@ -210,8 +224,7 @@ class Opener:
         short = frozenset(site for batch in opened if merging.is_short(batch) for site in batch.sites)
         groups = {sealed.groups[site] for site in short}
         kin = frozenset(site for site, group in sealed.groups.items() if group in groups)
-        file = await self._ledger.put_file(packed(opened).encode())
-        return Opened(file, short, kin, not any(map(merging.shows, opened)))
+        return packed(opened), Opened(None, short, kin, not any(map(merging.shows, opened)))
 
     async def _fix(
         self, active: ActiveStudy, scope: Scope, participants: Participants, choose: Choice
@@ -411,7 +424,7 @@ class Opener:
 
 
 def _batches_prefix(scope: Scope) -> str:
-    return f"{records.BATCHES}{scope.study}/{scope.request}/{scope.round}/"
+    return f"{records.BATCHES}{scope.study}/{scope.request}/{scope.round}{'+' * scope.section}/"
 
 
 def _batches_key(scope: Scope, number: int) -> str:

@@ -1,20 +1,22 @@
 """How a site's seeds reach the coordinators: in one envelope for each.
 
-An envelope has an AES-256-GCM key, wrapped by HPKE (RFC 9180), and a letter under that key. A site's process
-uses one such key for each coordinator, so neither end does public-key work after the first envelope. Every
-envelope still stands alone.
+An envelope has an AES-256-GCM key, wrapped by HPKE (RFC 9180), and under that key a letter for each section
+of the round. A site's process uses one such key for each coordinator, so neither end does public-key work
+after the first envelope. Every envelope still stands alone.
 """
 
 import os
 from collections.abc import Mapping
 from functools import lru_cache
+from typing import Annotated
 
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from msgspec import Struct
+from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from fedeffect.disclosure.sealing.dealing import deal
 from fedeffect.disclosure.sealing.masks import DIGEST, commitment, keys_of, seeds_of
@@ -22,9 +24,10 @@ from fedeffect.messages.sealed import SEED_BYTES, SEEDS, Label
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _PURPOSE = b"fedeffect sealed sums 2"
-_WRAPPED, _IV, _LETTER = slice(80), slice(80, 92), slice(92, None)
+_WRAPPED_BYTES, _IV_BYTES, _TAG_BYTES = 80, 12, 16
 _PLACES = [slice(2 + number * SEED_BYTES, 2 + (number + 1) * SEED_BYTES) for number in range(SEEDS)]
 """A letter has a bit for each seed that is dealt, and then each seed, or else its digest."""
+_SLOT_BYTES = _IV_BYTES + _PLACES[-1].stop + _TAG_BYTES  # zeros, for a section that the site was not asked
 _KEYS_KEPT = 1 << 14
 
 Keys = Mapping[int, bytes]
@@ -45,6 +48,7 @@ class Scope(Struct, frozen=True, array_like=True):
     era: str = ""
     round: int = 0
     """Its number, unless it is Score. A second plan may repeat a request, and begins its batches afresh."""
+    section: Annotated[int, Meta(ge=0)] = 0
 
 
 def new_key() -> bytes:
@@ -56,17 +60,25 @@ def public_key(private: bytes) -> bytes:
 
 
 def address(scope: Scope, label: Label, secret: str, keys: Keys) -> Envelopes:
+    return address_sections(scope, {0: label}, secret, keys)
+
+
+def address_sections(scope: Scope, labels: Mapping[int, Label], secret: str, keys: Keys) -> Envelopes:
     """A site's envelopes for one of its summaries. `keys` must be ones that the hospital has accepted."""
-    seeds = seeds_of(secret, label.nonce)
-    about = msgspec.msgpack.encode((scope, label))
     envelopes = {}
     for seat, held in deal(tuple(sorted(keys))).items():
-        letter = sum(1 << number for number in held).to_bytes(2)
-        for number, seed in enumerate(seeds):
-            letter += seed if number in held else keys_of(label.nonce, seed)[DIGEST]
-        cipher, wrapped = _new_cipher(label.site, keys[seat])
-        iv = os.urandom(_IV.stop - _IV.start)
-        envelopes[keys[seat]] = wrapped + iv + cipher.encrypt(iv, letter, about)
+        cipher, wrapped = _new_cipher(labels[max(labels)].site, keys[seat])
+        slots = [bytes(_SLOT_BYTES)] * (max(labels) + 1)
+        for section, label in labels.items():
+            letter = sum(1 << number for number in held).to_bytes(2)
+            for number, seed in enumerate(seeds_of(secret, label.nonce)):
+                letter += seed if number in held else keys_of(label.nonce, seed)[DIGEST]
+            iv, about = (
+                os.urandom(_IV_BYTES),
+                msgspec.msgpack.encode((replace(scope, section=section), label)),
+            )
+            slots[section] = iv + cipher.encrypt(iv, letter, about)
+        envelopes[keys[seat]] = wrapped + b"".join(slots)
     return envelopes
 
 
@@ -81,8 +93,11 @@ class Addressee:
     def seeds(self, scope: Scope, label: Label, envelope: bytes) -> dict[int, bytes]:
         """The keys of the seeds that it was dealt, by their numbers."""
         try:
-            cipher = _unwrapped(label.site, self._private, self._earlier, envelope[_WRAPPED])
-            letter = cipher.decrypt(envelope[_IV], envelope[_LETTER], msgspec.msgpack.encode((scope, label)))
+            cipher = _unwrapped(label.site, self._private, self._earlier, envelope[:_WRAPPED_BYTES])
+            slot = envelope[_WRAPPED_BYTES + scope.section * _SLOT_BYTES :][:_SLOT_BYTES]
+            letter = cipher.decrypt(
+                slot[:_IV_BYTES], slot[_IV_BYTES:], msgspec.msgpack.encode((scope, label))
+            )
         except (InvalidTag, ValueError):
             raise BadEnvelope(f"The envelope of {label.site} does not fit its summary.") from None
         dealt = int.from_bytes(letter[:2])

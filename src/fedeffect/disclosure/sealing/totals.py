@@ -18,6 +18,7 @@ from fedeffect.messages import summaries as shapes
 from fedeffect.messages.protocol import BadSummary, ImpossibleTotal
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.whole_subgroups import with_whole_subgroups
+from fedeffect.messages.sections import answered, section_in
 from fedeffect.messages.sums import Layout, Total, Vector
 from fedeffect.study.spelling import some_of
 
@@ -40,7 +41,7 @@ def packed(batches: Iterable[OpenedBatch]) -> Message:
 
 
 def unpacked(opening: Message | None) -> list[OpenedBatch]:
-    if opening is None:
+    if opening is None or "batches" not in opening.meta:
         return []
     listed = msgspec.convert(opening.meta["batches"], list[tuple[tuple[str, ...], int]])
     return [OpenedBatch(*each, share) for each, share in zip(listed, opening.arrays["shares"], strict=True)]
@@ -48,6 +49,12 @@ def unpacked(opening: Message | None) -> list[OpenedBatch]:
 
 def totals_of(request: Message, summaries: Mapping[str, Message], opening: Message | None) -> list[Total]:
     """What the planner and the combiner read of a round's additive sums, if it has any."""
+    if header_of(request).sections:
+        return [
+            replace(total, section=place)
+            for place, section in enumerate(answered(request, summaries))
+            for total in totals_of(*section, opening and section_in(opening, place))
+        ]
     layout = shapes.sealed_layout(request)
     if layout is None:
         return []
@@ -85,6 +92,16 @@ def totals(
         )
         found.append(replace(total, min_cell=protection.min_cell))
     return sorted(found, key=lambda total: total.sites)
+
+
+def impossible_in(request: Message, summaries: Mapping[str, Message], probes: Message) -> list[str]:
+    """The probed sites whose sums are impossible in any section."""
+    found: set[str] = set()
+    for place, (section, its) in enumerate(answered(request, summaries)):
+        layout = shapes.sealed_layout(section)
+        assert layout is not None
+        found.update(impossible_sites(layout, its, section_in(probes, place)))
+    return sorted(found)
 
 
 def impossible_sites(layout: Layout, summaries: Mapping[str, Message], probes: Message | None) -> list[str]:

@@ -22,14 +22,13 @@ from fedeffect.disclosure.decisions import margins
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
 from fedeffect.disclosure.outgoing import outgoing as protected_for_release
-from fedeffect.disclosure.sealing.envelopes import Scope, address
+from fedeffect.disclosure.sealing.envelopes import Scope, address_sections
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages.cohort import concept_counts
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import header_of, question_of
-from fedeffect.messages.sealed import Label
-from fedeffect.messages.summaries import check_summary, sealed_layout, summary_bytes
-from fedeffect.messages.sums import Layout
+from fedeffect.messages.sections import asked_of
+from fedeffect.messages.summaries import check_summary, has_sums, labels_of, summary_bytes
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Budget, is_charged, occasion_of, opened_in
 from fedeffect.site.access.more_noise import MoreNoise
@@ -184,8 +183,9 @@ class Gate:
         if sent.cost and not Noise(answer.limits).is_off:
             self._budget.charge(answer.key, answer.task.owner, question, sent.cost, policy, noise)
         elif header_of(answer.request).step != "profile" and not Noise(answer.limits).is_off:
-            family = header_of(answer.request).family
-            self._budget.charge_fitting(answer.key, answer.task.owner, question, policy, family, noise)
+            for place, section in asked_of(answer.request, self._site).items():  # each counts as a round
+                key, family = f"{answer.key} {place}", header_of(section).family
+                self._budget.charge_fitting(key, answer.task.owner, question, policy, family, noise)
         return answer
 
     def _charged_again(self, answer: ProposedSummary) -> ProposedSummary:
@@ -209,14 +209,13 @@ class Gate:
             pass  # its message may quote the summary
         return _MISSHAPEN
 
-    def _parcel(self, answer: ProposedSummary, layout: Layout, summary: Message) -> Parcel:
+    def _parcel(self, answer: ProposedSummary, summary: Message) -> Parcel:
         committee = answer.committee
         assert committee is not None
         round = opened_in(answer.task, answer.request)
         scope = Scope(answer.task.study, answer.task.request, committee.era, round)
-        label = Label.of(layout, self._site, summary)
-        envelopes = address(scope, label, answer.limits.secret, committee.keys)
-        return Parcel(committee.digest, envelopes)
+        labels = labels_of(answer.request, self._site, summary)
+        return Parcel(committee.digest, address_sections(scope, labels, answer.limits.secret, committee.keys))
 
     def _pack(self, outgoing: Outgoing, policy: Policy) -> Envelope:
         match outgoing:
@@ -226,8 +225,8 @@ class Gate:
                     raise FileNotFoundError("the stored answer was dropped")
                 computed_s = coarse_s(outgoing.computed_s)
                 query = {**_source(outgoing), "computed_s": f"{computed_s:.8f}"[:10]}  # always of one length
-                if outgoing.limits.seals and (layout := sealed_layout(outgoing.request)):
-                    query["parcel"] = self._parcel(outgoing, layout, Message.decode(body)).encode()
+                if outgoing.limits.seals and has_sums(outgoing.request):
+                    query["parcel"] = self._parcel(outgoing, Message.decode(body)).encode()
                 if outgoing.stopgap:
                     query["stopgap"] = outgoing.stopgap
                 return Envelope("summary", routes.SUMMARY, body, task.step, task, query, computed_s)

@@ -26,7 +26,8 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.messages.cohort.criteria import leading_criteria
 from fedeffect.messages.cohort.provenance import without_measurements
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.request import essence, header_of, question_of
+from fedeffect.messages.request import header_of, question_of
+from fedeffect.messages.sections import asked_of, essence
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.approvals import Approvals
 from fedeffect.site.access.budget import Aside, Budget, Check, is_charged, occasion_of
@@ -437,8 +438,9 @@ class Responder:
         with ExitStack() as stack:
             asked = key, task.owner, study
             if not is_charged(request):
-                if header.step != "profile":
-                    verdict = self._budget.fitting_verdict(task.owner, study, check, header.family, noise)
+                for section in asked_of(request, self._site).values() if header.step != "profile" else ():
+                    family = header_of(section).family
+                    verdict = self._budget.fitting_verdict(task.owner, study, check, family, noise)
                     self._obey(verdict, task, study)
             else:
                 if not is_kept:
