@@ -13,6 +13,13 @@ from fedeffect.study.other_outcomes import other_outcomes
 _NOBODY = np.zeros(0, np.intp)
 
 
+def with_deaths(block: Block, rows: Places, table: CohortTable) -> Block:
+    """For a study whose outcomes have no times. `rows` are the block's rows in the table."""
+    _, died = table.at_risk(int(rows[0]), int(rows[-1]) + 1)
+    ending = np.where(died[rows - rows[0]], Ending.COMPETING, Ending.HORIZON)
+    return replace(block, ending=ending.astype(np.uint8))
+
+
 def with_events(block: Block, rows: Places, question: Question, table: CohortTable) -> Block:
     """`rows` are the block's rows in the table. An outcome that the site cannot resolve is missing."""
     assert question.follow_up is not None

@@ -93,7 +93,7 @@ class Block:
     first: Mask  # a patient's first row
     known: Mask  # the outcome was recorded
     outcome: Floats  # standardised, and 0 where not known. For survival, the share of follow-up lived through
-    ending: NDArray[np.uint8]  # survival only
+    ending: NDArray[np.uint8]  # if the outcome has no time, it is COMPETING for those known to have died
     lots: NDArray[np.uint8]
     subgroups: Mask
     design_labels: Floats  # one for each of the design's own models, and NaN for a blank

@@ -44,6 +44,7 @@ def _settings(study: Study) -> dict[str, Any]:
         settings["concepts"] = {
             name: set_in_words(as_set(each), str) for name, each in study.concepts.items()
         }
+    if study.concepts and study.follow_up:
         settings["follow_up"] = {"horizon": settings["follow_up"]["horizon"]}
     return settings
 

@@ -11,7 +11,7 @@ _ADVICE = {
         "State who is eligible in `cohort`, as conditions joined by AND."
     ),
     "endpoint primary_outcome": "The main outcome is `outcome`.",
-    "measure measures effect_measure hazard_ratio risk_ratio odds_ratio": (
+    "measure effect_measure hazard_ratio risk_ratio odds_ratio": (
         "Every result has the difference and each ratio that its `outcome_type` allows. Remove this key."
     ),
     "matching caliper weights weighting iptw propensity_score": (

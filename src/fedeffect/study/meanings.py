@@ -19,8 +19,11 @@ Meanings = dict[str, object]
 
 def meanings(document: Document) -> Meanings:
     if document.keys() & {"new_users", "entry"}:
-        return {label: _concepts(document, name) for label, name in subjects(document).items()}
-    found: Meanings = {label: _formulas(document, text) for label, text in subjects(document).items()}
+        found: Meanings = {label: _concepts(document, name) for label, name in subjects(document).items()}
+        if document.get("measures"):
+            found["outcome"] = found["outcome_unit"] = _measures(document, subjects(document)["outcome"])
+        return found
+    found = {label: _formulas(document, text) for label, text in subjects(document).items()}
     found["control"] = (found["treated"], [*_bounds_on_arms(document)])
     return found
 
@@ -65,6 +68,14 @@ def _concepts(document: Document, name: str) -> object:
 
     own = content(name)
     return own | {"during": content(own.get("during", ""))}
+
+
+def _measures(document: Document, text: str) -> object:
+    """The text, and each measure behind it with the content of its set."""
+    behind = _formulas(document, text)
+    read = [each for name, each in table_in(document, "measures").items() if fold(name) in behind]
+    tables = (each for each in read if isinstance(each, dict))
+    return behind, [each | {"concepts": _concepts(document, each.get("concepts", ""))} for each in tables]
 
 
 def _formulas(document: Document, text: str) -> dict[str, str]:

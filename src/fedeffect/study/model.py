@@ -131,6 +131,7 @@ class Question(_Section, frozen=True, kw_only=True):
     secondary_outcomes: tuple[str, ...] | UnsetType = UNSET
     concepts: dict[str, ConceptIds | ConceptSet] | UnsetType = UNSET
     lookbacks: dict[str, Lookback] | UnsetType = UNSET
+    measures: dict[str, Lookback] | UnsetType = UNSET
     new_users: NewUsers | UnsetType = UNSET
     entry: Entry | UnsetType = UNSET
 

@@ -20,6 +20,7 @@ from fedeffect.study.meanings import Meanings, meanings, outdated, subjects, tab
 from fedeffect.study.model import Study, StudyError, Terms
 from fedeffect.study.omop.checks import unused_sets, without_others_sets
 from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.measures import measures_behind
 from fedeffect.study.omop.sections import set_in_words
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.pair import Pair
@@ -40,6 +41,7 @@ SECTIONS = ("outcomes", "variants")
 _OUTCOME_KEYS = (
     "outcome",
     "concepts",
+    "measures",
     "secondary_outcomes",
     "outcome_type",
     "outcome_bounds",
@@ -286,6 +288,9 @@ def measure_of(study: Study) -> str:
 
 def outcome_definition(study: Study) -> str:
     """What tells its outcome from another of the same name."""
+    if study.measures:
+        read = measures_behind(study, study.outcome, is_number=study.outcome_type == "continuous")
+        return "; ".join(_measure_definition(study, name) for name in read)
     if study.is_omop:
         return f"concepts {set_in_words(design_of(study).concepts[study.outcome], str)}"
     main = structs.replace(study.question(), secondary_outcomes=UNSET)
@@ -293,6 +298,13 @@ def outcome_definition(study: Study) -> str:
     return "; ".join(
         f"{name} is {text}" for name, text in sorted((study.derived or {}).items()) if name in behind
     )
+
+
+def _measure_definition(study: Study, name: str) -> str:
+    design = design_of(study)
+    each = design.lookbacks[name]
+    concepts = set_in_words(design.concepts[each.concepts], str)
+    return f"{each.take} on days {each.days[0]} to {each.days[1]} of concepts {concepts}"
 
 
 def _noise(study: Study, variants: int) -> int | UnsetType:

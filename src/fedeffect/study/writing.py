@@ -18,9 +18,12 @@ def as_written(study: Study) -> dict[str, Any]:
     if not study.is_omop:
         return _without_defaults(folded(study))
     document = _without_defaults(unlowered(study))
-    del document["treatment"], document["outcome_type"]
+    del document["treatment"]
     if not document["covariates"]:
         del document["covariates"]
+    if study.measures:
+        return document
+    del document["outcome_type"]
     kept = {key: value for key, value in document["follow_up"].items() if key == "from"}
     return document | {"follow_up": {"horizon": design_of(study).horizon} | kept}
 
@@ -29,7 +32,7 @@ def unlowered(study: Study) -> Study:
     outcomes = design_of(study).outcomes
     names = {columns.prior(name): name for name in outcomes}
     implied = {*columns.DEMOGRAPHICS}
-    if len(outcomes) > 1:
+    if len(outcomes) > 1 and study.follow_up:
         implied.add(columns.NO_PRIOR_OUTCOME)
     assert study.cohort
     criteria = [renamed(term, names) for term in and_terms(study.cohort) if term not in columns.RULES]

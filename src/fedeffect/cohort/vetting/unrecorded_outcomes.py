@@ -19,10 +19,11 @@ from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.columns import days_to
-from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.design import design_of, outcomes_of
 from fedeffect.study.omop.events import TABLES, CohortTable, Doubt, Events, Provenance
 from fedeffect.study.omop.reasons import REASONS, in_words
 from fedeffect.study.omop.sections import as_set
+from fedeffect.study.other_outcomes import only_for_other_outcomes
 from fedeffect.study.roles import Role, uses
 
 
@@ -146,6 +147,7 @@ def _rescaled(header: Header, table: CohortTable, limits: Limits) -> dict[tuple[
 def _check_cohort(question: Question, lost: dict[tuple[str | None, str | None], str]) -> None:
     design = design_of(question)
     read = {column for _, column in uses(question)} - {*design.outcomes, *map(days_to, design.outcomes)}
+    read -= only_for_other_outcomes(question).intersection(design.measures or ())
     for (name, column), cause in lost.items():
         if column:
             raise NotEstimable(f"The site cannot tell its patients' {column!r} rightly: {cause}.")
@@ -158,12 +160,13 @@ def _check_cohort(question: Question, lost: dict[tuple[str | None, str | None], 
 def as_recorded(header: Header, table: CohortTable, limits: Limits) -> CohortTable:
     """The table without those outcomes. Raises NotEstimable if the main one, or the cohort, is at fault."""
     causes = unrecorded_outcomes(header, table.provenance, limits)
-    main = header.question.outcome
+    main = outcomes_of(header.question)[0]
     if main in causes:
         raise NotEstimable(f"The site does not record the outcome {main!r} in full: {causes[main]}.")
     if lost := _lost(header, table.provenance, limits) | _rescaled(header, table, limits):
         _check_cohort(header.question, lost)
-    return cast(CohortTable, _WithoutOutcomes(table, causes)) if causes else table
+    measures = (name for name, each in (header.question.measures or {}).items() if each.concepts in causes)
+    return cast(CohortTable, _WithoutOutcomes(table, {*causes, *measures})) if causes else table
 
 
 class _WithoutOutcomes:

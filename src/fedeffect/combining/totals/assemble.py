@@ -52,6 +52,7 @@ def combine(
 
     controls = Controls.of(network)
     checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
+    checks += [diagnostics.deaths(everyone)] if question.measures else []
     flags = history.balance(everyone, asked.history, question) if asked.history else None
     checks += [history.diagnostic(flags)] if flags else []
     checks += combine_of(network).diagnostics()

@@ -30,6 +30,7 @@ _PLAINLY = 3.0  # standard errors, beyond which a hazard ratio is said to change
 LEAST_EQUIPOISE = 0.2  # the share of patients with a preference score from 0.3 to 0.7
 LEAST_EFFECTIVE_SHARE = 0.1  # an arm's effective sample size, over its rows
 MOST_LOSS_GAP = 0.05  # between the arms' shares of missing or censored outcomes
+MOST_DEATH_GAP = 0.01  # between their shares who died
 LEAST_FOLLOWED = 0.1  # of those with no event, the share followed to the horizon
 FALSE_ALARM = 0.01  # the level of a check's tests together, by Bonferroni's correction
 
@@ -197,15 +198,11 @@ def _model_bias(reading: Reading, headline: Contrast) -> Diagnostic:
 
 
 def _loss(reading: Reading, followed: Noisy) -> Diagnostic:
-    rows = reading.rows
-    noise = followed.variances[sealed.UNKNOWN]
-    counts = followed.values[sealed.UNKNOWN]
-    shares = np.minimum(np.where(counts > _SURE * np.sqrt(noise), counts, 0.0) / rows, 1.0)
-    gap = abs(shares[1] - shares[0])
-    error = math.sqrt(total(shares * (1 - shares) / rows + noise / (rows * rows)))
     what = (
         "Follow-up ends before the horizon" if reading.totals.plan.is_survival else "The outcome is missing"
     )
+    shares, error = _shares(reading, followed, sealed.UNKNOWN)
+    gap = abs(shares[1] - shares[0])
     return verdict(
         "differential_loss",
         gap,
@@ -213,6 +210,30 @@ def _loss(reading: Reading, followed: Noisy) -> Diagnostic:
         f"{what} for about {shares[1]:.1%} of the treated arm and {shares[0]:.1%} of the control arm.",
         "Loss differs by arm. Weighting corrects that only if the covariates explain who is lost.",
     )
+
+
+def deaths(reading: Reading) -> Diagnostic:
+    """For an outcome that death cuts short, or leaves unmeasured."""
+    followed = reading.totals.part("followed")
+    assert followed
+    shares, error = _shares(reading, followed, sealed.DIED)
+    gap = abs(shares[1] - shares[0])
+    return verdict(
+        "deaths",
+        gap,
+        gap <= max(MOST_DEATH_GAP, critical(1) * error),
+        f"By the last day that is measured, about {shares[1]:.1%} of the treated arm and {shares[0]:.1%} of "
+        "the control arm had died.",
+        "Deaths differ by arm, and those who die have no later values and fewer records. Study death as an "
+        "outcome too.",
+    )
+
+
+def _shares(reading: Reading, followed: Noisy, row: int) -> tuple[Floats, float]:
+    """Of each arm, and the standard error of their difference."""
+    rows, counts, noise = reading.rows, followed.values[row], followed.variances[row]
+    shares = np.minimum(np.where(counts > _SURE * np.sqrt(noise), counts, 0.0) / rows, 1.0)
+    return shares, math.sqrt(total(shares * (1 - shares) / rows + noise / (rows * rows)))
 
 
 def _unobserved(reading: Reading) -> Diagnostic:

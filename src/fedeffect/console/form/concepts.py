@@ -162,7 +162,8 @@ def _stem(title: str) -> str:
 def _free_name(stem: str, texts: Texts) -> str:
     if not stem[:1].isalpha():
         stem = f"concept_{stem}"
-    named = (name.lower() for table in ("concepts", "lookbacks", "derived") for name in defined(table, texts))
+    tables = "concepts", "lookbacks", "measures", "derived"
+    named = (name.lower() for table in tables for name in defined(table, texts))
     taken = {*_RESERVED, *named}
     numbered = (stem if number == 1 else f"{stem}_{number}" for number in count(1))
     return next(name for name in numbered if name not in taken)

@@ -79,6 +79,8 @@ _FLAT_FOLLOW_UP = (
     ),
     Field("follow_up.times", "Other outcomes' own time columns", within=(_column("value", "Column"),)),
 )
+_OUTCOME_TYPES = {"binary": "Yes or no", "continuous": "A number", "survival": "Time to an event"}
+_BOUNDS = Field("outcome_bounds", "Bounds on an outcome that is a number", "Such as 0 to 30.")
 _FLAT_QUESTION = (
     Field(
         "treatment",
@@ -93,7 +95,7 @@ _FLAT_QUESTION = (
         "outcome_type",
         "Kind of outcome",
         is_required=True,
-        labels={"binary": "Yes or no", "continuous": "A number", "survival": "Time to an event"},
+        labels=_OUTCOME_TYPES,
         opened_by="survival",
         within=_FLAT_FOLLOW_UP,
     ),
@@ -154,6 +156,17 @@ _LOOKBACKS = Field(
         ),
         Field("ignored_units", "Units that are not wanted"),
     ),
+)
+_MEASURES = (
+    Field(
+        "measures",
+        "Measures",
+        "A set's records in a window after day 0. Choose one as the outcome, and leave the days of follow-up "
+        "blank.",
+        within=_LOOKBACKS.within,
+    ),
+    Field("outcome_type", "Kind of outcome", default="survival", labels=_OUTCOME_TYPES),
+    _BOUNDS,
 )
 _COVERAGE = Field(
     "coverage",
@@ -224,7 +237,7 @@ def _flat() -> list[Section]:
     advanced = (
         _TRIM,
         _column("cluster", "Cluster", "A column such as the ward, if treatment is decided for whole groups."),
-        Field("outcome_bounds", "Bounds on an outcome that is a number", "Such as 0 to 30."),
+        _BOUNDS,
         Field("secondary_bounds", "Bounds on secondary outcomes", within=(Field("value", "Bounds"),)),
         Field(
             "rows_per_patient", "Most rows for which a patient counts", "A higher limit brings more noise."
@@ -246,7 +259,7 @@ def _omop(design: str) -> list[Section]:
         _TITLE,
         *_ARMS[design],
         _sets("outcome", "Outcome", "Patients who have had it before are left out.", is_required=True),
-        Field("follow_up.horizon", "Days of follow-up", is_required=True),
+        Field("follow_up.horizon", "Days of follow-up", is_required=True, unless="measures"),
     )
     criteria = "Such as age >= 18 AND sex = 'female'. Search to require or exclude a history of something."
     patients = (
@@ -287,6 +300,7 @@ def _omop(design: str) -> list[Section]:
         Section("The question", question),
         Section("The patients", patients),
         Section("More outcomes", outcomes, is_folded=True),
+        Section("Outcomes that are values or counts", _MEASURES, is_folded=True),
         Section("Time at risk", tuple(at_risk), is_folded=True),
         Section("Subgroups and effect modifiers", (_SUBGROUPS, modifiers), is_folded=True),
         Section("Adjustment", adjustment, is_folded=True),

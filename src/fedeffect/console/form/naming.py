@@ -56,7 +56,7 @@ class Naming:
                     f"{prefix}name",
                     f"You changed what “{name}” includes. Rename it, unless that still fits.",
                 )
-        for table in ("subgroups", "derived", "lookbacks"):
+        for table in ("subgroups", "derived", "lookbacks", "measures"):
             before, now = table_in(self.document, table), table_in(document, table)
             for name, prefix in concepts.defined(table, texts).items():
                 was, becomes = before.get(name), now.get(name)

@@ -35,7 +35,7 @@ class Draft:
         covariates = values.lines(self.texts.get("covariates", ""))
         return {
             "columns": [*(column.name for column in self.columns), *own],
-            "sets": concepts.unused(self.texts),
+            "sets": [*concepts.unused(self.texts), *concepts.defined("measures", self.texts)],
             "history": [*concepts.unused(self.texts), *own],
             "baseline": [*DEMOGRAPHICS, *covariates, *own],
             "adjusted": covariates,

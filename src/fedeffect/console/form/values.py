@@ -177,7 +177,8 @@ class _Reader:
         if field.kind == "table":
             self._read_table(field, document)
         elif not text.strip():
-            if field.is_required and self._is_whole and _at(document, field.key) is None:
+            is_replaced = field.unless and (entries(field.unless, self._texts) or field.unless in document)
+            if field.is_required and not is_replaced and self._is_whole and _at(document, field.key) is None:
                 raise ValueError("Search for it, and choose one." if field.has_search else "This is needed.")
         elif field.kind == "switch":
             _table_at(document, [*parents, last])

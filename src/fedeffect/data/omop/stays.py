@@ -22,10 +22,12 @@ def stay_sets(design: Design, resolved: Resolved) -> list[str]:
         return []
     event = design.entry.event
     is_visit = "visit" in resolved.domains[event]
+    in_days = [name for name in design.measures or () if design.lookbacks[name].take == "days"]
     alike = [
         name
         for name in design.outcomes
         if name in resolved.members
+        and not any(design.lookbacks[each].concepts == name for each in in_days)
         and (is_visit or design.concepts[name].next)
         and {*resolved.members[name].tolist()} & {*resolved.members[event].tolist()}
     ]

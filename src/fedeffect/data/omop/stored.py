@@ -50,7 +50,7 @@ class StoredCohort:
         design = manifest.design
         self.history = history.StoredHistory(folder, self._sums, len(design.windows))
         usable = [name for name in design.concepts if name not in manifest.problems]
-        numbers = [*manifest.dense, *self.measurements()]
+        numbers = [*manifest.dense, columns.FOLLOWED, *self.measurements()]
         numbers += [column for name in usable for column in design.columns_of(name)]
         self.kinds: Mapping[str, Kind] = {**dict.fromkeys(numbers, "number"), columns.SEX: "text"}
         self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
@@ -66,6 +66,8 @@ class StoredCohort:
             return Labels(self._dense(column, start, stop).astype(np.int32), columns.SEXES)
         if column in self.manifest.dense:
             return self._dense(column, start, stop)
+        if column == columns.FOLLOWED:
+            return (self._dense(columns.DAYS_AT_RISK, start, stop) > design.landmark).astype(np.float64)
         if column == columns.NO_PRIOR_OUTCOME:
             return (self._sparse(design.outcomes[0], start, stop, 0) != PRIOR).astype(np.float64)
         if column in design.outcomes:
@@ -76,7 +78,11 @@ class StoredCohort:
             return np.where(days > 0, days, self._dense(columns.DAYS_AT_RISK, start, stop))
         lookback = design.lookbacks.get(column)
         is_value = lookback.take == "latest" if lookback else columns.measured(column)
-        return self._sparse(column, start, stop, np.nan if is_value else 0)
+        values = self._sparse(column, start, stop, np.nan if is_value else 0)
+        if lookback and not is_value and column in (design.measures or ()):
+            days, died = self.at_risk(start, stop)
+            values[(days < lookback.days[1]) & ~died] = np.nan
+        return values
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None

@@ -21,6 +21,7 @@ _BROKEN_RULES = {
     columns.OBSERVED: "Not alive and under observation on day 0, or too little prior observation",
     columns.IN_PERIOD: "Outside the study period",
     columns.STAYED: "Discharged or dead by the landmark",
+    columns.FOLLOWED: "Dead or no longer observed by the landmark",
     columns.NO_PRIOR_OUTCOME: "Had the outcome before",
 }
 

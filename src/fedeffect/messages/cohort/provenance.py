@@ -173,8 +173,9 @@ def read_provenance(question: Question, summary: Message) -> SiteProvenance:
 
 
 def latest_values(question: Question) -> list[str]:
-    """The lookbacks of a latest value."""
-    return sorted(name for name, each in (question.lookbacks or {}).items() if each.units)
+    """The lookbacks and measures of a latest value."""
+    summed_up = (question.lookbacks or {}) | (question.measures or {})
+    return sorted(name for name, each in summed_up.items() if each.units)
 
 
 def mark_of_names(names: str) -> int:

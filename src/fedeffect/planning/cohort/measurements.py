@@ -23,11 +23,12 @@ def with_common_measurements(
 ) -> tuple[Question, dict[str, Profile], Unheard]:
     """The question with more covariates, and profiles that describe just those."""
     own = len(question.covariates)
+    offers = slice(own, own + provenance.OFFERED_MEASUREMENTS)  # the design's columns follow them
     described = {}
     patients = Counter[str]()
     for site, profile in profiles.items():
         described[site] = dict(
-            zip(provenance.offered(summaries[site]), profile.covariates[own:], strict=True)
+            zip(provenance.offered(summaries[site]), profile.covariates[offers], strict=True)
         )
         for name, column in described[site].items():
             if column.numeric and name not in question.covariates:
@@ -39,10 +40,12 @@ def with_common_measurements(
     def narrowed(site: str, profile: Profile) -> Profile:
         sampled = profile.outcome.patients
         further = (described[site].get(name, Description(Kind.BLANK, sampled, sampled)) for name in chosen)
-        return dataclasses.replace(profile, covariates=(*profile.covariates[:own], *further))
+        columns = *profile.covariates[:own], *further, *profile.covariates[offers.stop :]
+        return dataclasses.replace(profile, covariates=columns)
 
     widened = provenance.with_measurements(question, chosen)
     unheard = [
-        (rows, (*columns, *[Description(Kind.BLANK, rows, 1)] * len(chosen))) for rows, columns in unheard
+        (rows, (*columns[:own], *[Description(Kind.BLANK, rows, 1)] * len(chosen), *columns[own:]))
+        for rows, columns in unheard
     ]
     return widened, {site: narrowed(site, profile) for site, profile in profiles.items()}, unheard

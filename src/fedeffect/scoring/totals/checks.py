@@ -23,6 +23,7 @@ def check_sums(
 
     followed = np.zeros((2, len(propensity)), bool)
     followed[sealed.UNKNOWN] = ~block.known
+    followed[sealed.DIED] = block.ending == np.uint8(Ending.COMPETING)
     if plan.is_survival:
         followed[sealed.UNKNOWN] = block.ending == np.uint8(Ending.CENSORED)
         followed[sealed.REACHED] = block.ending == np.uint8(Ending.HORIZON)

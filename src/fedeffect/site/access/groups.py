@@ -16,7 +16,7 @@ from fedeffect.study.derived import sources
 from fedeffect.study.formulas import ColumnReference, Formula, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
-from fedeffect.study.omop.columns import prior
+from fedeffect.study.omop.columns import DIED, prior
 from fedeffect.study.other_outcomes import for_every_outcome, other_outcomes
 from fedeffect.study.roles import condition_of, formulas, measures
 from fedeffect.support import checkpoints
@@ -100,7 +100,7 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
     @cached_property
     def _prior_flags(self) -> dict[str, str]:
         """For the columns of a design's other outcomes, the flag of those who had that outcome before."""
-        others = other_outcomes(self.question) if self.question.is_omop else []
+        others = other_outcomes(self.question) if self.question.is_omop and self.question.follow_up else []
         return {name: prior(other.text) for other in others for name in (other.text, other.time) if name}
 
     @cached_property
@@ -169,9 +169,10 @@ class Sums(Asked, frozen=True):
         self, arm: tuple[Condition, ...], subgroups: list[Condition], modelled: tuple[Condition, ...]
     ) -> Iterator[_Sum]:
         question, cost = self.question, self.cost
-        if not (question.follow_up and question.follow_up.competing):
+        competing = DIED if question.measures else question.follow_up and question.follow_up.competing
+        if not competing:
             return
-        event = condition_of(question, question.follow_up.competing)
+        event = condition_of(question, competing)
         yield _Sum(event, (*modelled, arm[-1]), cost.other_competing, is_refitted=True)
         yield _Sum(event, arm, cost.competing, is_refitted=True)
         for each in subgroups:

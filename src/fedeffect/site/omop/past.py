@@ -148,4 +148,5 @@ def _of_concept_sets(design: Design) -> dict[str, tuple[str, str]]:
     meanings |= {columns.days_to(name): ("time", name) for name in design.outcomes}
     meanings |= {name: ("history", name) for name in design.concepts}
     meanings |= {name: ("event", name) for name in design.outcomes}
-    return meanings | {name: ("history", each.concepts) for name, each in design.lookbacks.items()}
+    meanings |= {name: ("history", each.concepts) for name, each in design.lookbacks.items()}
+    return meanings | {name: ("event", design.lookbacks[name].concepts) for name in design.measures or ()}

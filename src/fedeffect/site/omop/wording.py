@@ -12,15 +12,9 @@ from fedeffect.site.loading.loader import Loader
 from fedeffect.site.omop.cohorts import allowance
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import Design, design_of
+from fedeffect.study.omop.measures import taken_in_words
 from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback, set_in_words
 from fedeffect.study.omop.wording import design_in_words
-
-_TAKEN = {
-    "any": "whether there is a record of",
-    "count": "the number of records of",
-    "days": "the number of days covered by",
-    "latest": "the latest value of",
-}
 
 
 def in_words(home: SiteHome, question: Question) -> list[str]:
@@ -42,7 +36,7 @@ def _lookback_in_words(name: str, lookback: Lookback, named: Callable[[int], str
     first, last = lookback.days
     start = "at any time up" if first == -LONGEST_DAYS else f"from day {first}"
     units = lookback.units_in_words(named)
-    return f"{name} is {_TAKEN[lookback.take]} {lookback.concepts}{units}, {start} to day {last}."
+    return f"{name} is {taken_in_words(lookback)}{units}, {start} to day {last}."
 
 
 def _names(home: SiteHome, design: Design) -> dict[int, str]:

@@ -17,6 +17,7 @@ _AT_BASELINE = ("cohort", "covariate", "modifier", "subgroup")
 def check_design_columns(question: Question) -> None:
     design = design_of(question)
     later = {*columns.AFTER_DAY_0, *design.outcomes, *map(columns.days_to, design.outcomes)}
+    later.update(design.measures or ())
     earlier = {*design.demographics, *map(design.flag, design.concepts), *design.lookbacks}
     earlier |= {column for _, column in uses(question) if columns.measured(column)}
     known = later | earlier | {*design.rules}
@@ -26,7 +27,8 @@ def check_design_columns(question: Question) -> None:
                 f"{column!r} is known only after day 0, so it cannot be used in the role {role!r}. Patients "
                 "whose follow-up is short are censored, and need no rule."
             )
-        if column in design.lookbacks and design.lookbacks[column].days[1] > 0 and role != "cohort":
+        is_late = column in design.lookbacks and design.lookbacks[column].days[1] > 0
+        if is_late and column not in later and role != "cohort":
             raise StudyError(
                 f"The lookback {column!r} looks past day 0, so the treatment may have changed it. It can be "
                 f"used in `cohort`, but not in the role {role!r}."

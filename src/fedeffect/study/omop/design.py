@@ -4,12 +4,13 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec import UNSET, Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.measures import measured_sets
 from fedeffect.study.omop.sections import ConceptSet, Entry, Lookback, NewUsers, Window, as_set
 
 
@@ -40,6 +41,8 @@ class Design(Struct, frozen=True):
     horizon: int
     from_discharge: bool = False
     """Whether the horizon and the days at risk count from the entry episode's last day."""
+    measures: tuple[str, ...] | UnsetType = UNSET
+    """The `lookbacks` that are outcomes. If there are any, `outcomes` has the sets that they read."""
 
     @property
     def index(self) -> NewUsers | Entry:
@@ -116,6 +119,8 @@ class Design(Struct, frozen=True):
             columns.ONE_DRUG: self.new_users is not None,
             columns.IN_PERIOD: self.index.study_period is not None,
             columns.STAYED: self.from_discharge,
+            columns.FOLLOWED: bool(self.measures and self.landmark),
+            columns.NO_PRIOR_OUTCOME: not self.measures,
         }
         return tuple(rule for rule in columns.RULES if applies.get(rule, True))
 
@@ -145,15 +150,15 @@ class Design(Struct, frozen=True):
 
 def design_of(question: Question) -> Design:
     """For a question that `is_omop`."""
-    assert question.follow_up
     concepts = {name: as_set(given) for name, given in sorted((question.concepts or {}).items())}
     concepts |= {
         name: replace(concepts[each.next], next=each.next)
         for name, each in concepts.items()
         if each.next and each.next in concepts
     }
-    lookbacks = dict(sorted((question.lookbacks or {}).items()))
-    horizon = math.floor(question.follow_up.horizon)
+    follow_up, measures = question.follow_up, question.measures or {}
+    lookbacks = dict(sorted(((question.lookbacks or {}) | measures).items()))
+    horizon = math.floor(follow_up.horizon) if follow_up else max(each.days[1] for each in measures.values())
     return Design(
         question.new_users or None,
         question.entry or None,
@@ -161,11 +166,14 @@ def design_of(question: Question) -> Design:
         lookbacks,
         outcomes_of(question),
         horizon,
-        question.follow_up.origin == "discharge",
+        bool(follow_up and follow_up.origin == "discharge"),
+        tuple(sorted(measures)) or UNSET,
     )
 
 
 def outcomes_of(question: Question) -> tuple[str, ...]:
+    if question.measures:
+        return tuple(dict.fromkeys(measured_sets(question)))
     return tuple(
         dict.fromkeys((question.outcome, *(question.secondary_outcomes or ()), *question.negative_controls))
     )

@@ -1,4 +1,4 @@
-"""Rewrites a study of OMOP tables as an ordinary survival study of the table that each site compiles for it.
+"""Rewrites a study of OMOP tables as an ordinary study of the table that each site compiles for it.
 
 Lowering a lowered study changes nothing, since coordinators and sites parse again what a client has parsed.
 """
@@ -11,11 +11,13 @@ from typing import Any, TypeVar
 from msgspec import UNSET, UnsetType
 from msgspec.structs import astuple, replace
 
+from fedeffect.study.derived import sources
 from fedeffect.study.grammar import and_terms, as_term, renamed
 from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
-from fedeffect.study.omop import columns
+from fedeffect.study.omop import columns, measures
 from fedeffect.study.omop.design import Design, design_of, outcomes_of
-from fedeffect.study.omop.sections import LONGEST_DAYS, ConceptSet, Entry, NewUsers, Window, as_set
+from fedeffect.study.omop.sections import LONGEST_DAYS, ConceptSet, Entry, Lookback, NewUsers, Window, as_set
+from fedeffect.study.roles import formulas
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 
@@ -39,7 +41,7 @@ def with_implied_keys(document: object) -> object:
         return document
     designs = [section for section in ("new_users", "entry") if section in document]
     if not designs:
-        for section in ("concepts", "lookbacks"):
+        for section in ("concepts", "lookbacks", "measures"):
             if section in document:
                 raise StudyError(f"[{section}] needs a design: a [new_users] or an [entry] section.")
         if isinstance(document.get("follow_up"), dict) and "from" in document["follow_up"]:
@@ -49,9 +51,17 @@ def with_implied_keys(document: object) -> object:
         return document
     if len(designs) > 1:
         raise StudyError("A study has one design: [new_users] or [entry], but not both.")
+    if document.get("measures"):
+        measures.check_keys(document)
+        if document.get("treatment", columns.TREATED) != columns.TREATED:
+            raise StudyError(f"[{designs[0]}] sets `treatment`. Remove that key.")
+        return {"covariates": [], "treatment": columns.TREATED, **document}
     follow_up = document.get("follow_up")
     if not isinstance(follow_up, dict) or "horizon" not in follow_up:
-        raise StudyError(f"[{designs[0]}] needs a [follow_up] section with a `horizon`, in days.")
+        raise StudyError(
+            f"[{designs[0]}] needs a [follow_up] section with a `horizon`, in days. For an outcome that is a "
+            "value or a count, it needs [measures]."
+        )
     if "on_treatment" in follow_up:
         raise StudyError(
             "[follow_up.on_treatment] is for flat tables. A design takes [new_users.on_treatment]."
@@ -84,34 +94,53 @@ def lowered(study: Study) -> Study:
     """A folded study, with its design's rules in its cohort and its concept sets' columns in place."""
     if not study.is_omop:
         return study
-    study = _with_risk_of_death(_with_folded_sections(study))
-    follow_up = study.follow_up
-    assert follow_up
+    study = _with_design_columns_excluded(_with_folded_sections(study))
+    if study.follow_up:
+        study = _with_risk_of_death(study)
     _check_next(study)
-    _check_horizon(follow_up)
+    if study.follow_up:
+        _check_horizon(study.follow_up)
     design = design_of(study)
+    if study.measures:
+        measures.check_measures(study, design.landmark)
     _check_concepts(design)
     _check_index(design)
-    _check_controls(design, study.negative_controls)
+    _check_controls(design, () if study.measures else study.negative_controls)
     _check_lookbacks(design)
     _check_names(design)
     flags = {name: design.flag(name) for name in design.outcomes}
     modifiers = tuple(flags.get(name, name) for name in study.modifiers)
     covariates = (*columns.DEMOGRAPHICS, *(flags.get(name, name) for name in study.covariates), *modifiers)
-    times = {name: columns.days_to(name) for name in design.outcomes[1:]}
-    if len(design.outcomes) > 1:  # the models then serve patients who have had the main outcome too
-        covariates += (columns.NO_PRIOR_OUTCOME,)
+    if follow_up := study.follow_up:
+        times = {name: columns.days_to(name) for name in design.outcomes[1:]}
+        if times:  # the models then serve patients who have had the main outcome too
+            covariates += (columns.NO_PRIOR_OUTCOME,)
+        follow_up = replace(
+            follow_up, times=times or UNSET, origin="discharge" if design.from_discharge else UNSET
+        )
     return replace(
         study,
-        follow_up=replace(
-            follow_up, times=times or UNSET, origin="discharge" if design.from_discharge else UNSET
-        ),
+        follow_up=follow_up,
         cohort=_with_rules(design, study.cohort and renamed(study.cohort, flags)),
         covariates=tuple(dict.fromkeys(covariates)),
         modifiers=modifiers,
         subgroups={name: renamed(text, flags) for name, text in study.subgroups.items()},
         derived={name: renamed(text, flags) for name, text in (study.derived or {}).items()} or UNSET,
     )
+
+
+def _with_design_columns_excluded(study: Study) -> Study:
+    """A column that the design reads for itself, such as a proxy, must not be adjusted for as history."""
+    summed_up = (study.lookbacks or {}) | (study.measures or {})
+    read = sources((name for _, name in study.design.columns), formulas(study))
+    sets = {summed_up[name].concepts if name in summed_up else name for name in read} & {
+        *(study.concepts or ())
+    }
+    index = study.new_users or study.entry
+    assert index
+    excluded = tuple(sorted(sets.union(index.excluded_covariates or ()))) or UNSET
+    key = "new_users" if study.new_users else "entry"
+    return replace(study, **{key: replace(index, excluded_covariates=excluded)})
 
 
 def _with_risk_of_death(study: Study) -> Study:
@@ -137,11 +166,12 @@ def _check_next(study: Study) -> None:
             )
         others = (
             *(lookback.concepts for lookback in (study.lookbacks or {}).values()),
+            *(measure.concepts for measure in (study.measures or {}).values()),
             *(as_set(other).during for other in (study.concepts or {}).values()),
             *(study.entry.censor_at or ()),
         )
         if name in others or name == study.entry.treatment:
-            raise StudyError(f"The concept set {name!r} has `next`, so it can only be an outcome.")
+            raise StudyError(f"The concept set {name!r} has `next`, so it can only be a timed outcome.")
 
 
 def _with_rules(design: Design, cohort: str | None) -> str:
@@ -150,7 +180,6 @@ def _with_rules(design: Design, cohort: str | None) -> str:
 
 
 def _with_folded_sections(study: Study) -> Study:
-    lookbacks = _by_folded_name("lookbacks", study.lookbacks or {})
     concepts = _by_folded_name("concepts", study.concepts or {})
     for name, each in concepts.items():
         if isinstance(each, ConceptSet) and (each.during or each.next):
@@ -160,8 +189,8 @@ def _with_folded_sections(study: Study) -> Study:
     study = replace(
         study,
         concepts=concepts,
-        lookbacks={name: replace(each, concepts=fold(each.concepts)) for name, each in lookbacks.items()}
-        or UNSET,
+        lookbacks=_with_folded_sets("lookbacks", study.lookbacks or {}),
+        measures=_with_folded_sets("measures", study.measures or {}),
     )
     if users := study.new_users:
         users = replace(users, target=fold(users.target), comparator=fold(users.comparator))
@@ -170,6 +199,11 @@ def _with_folded_sections(study: Study) -> Study:
     assert entry
     entry = replace(entry, event=fold(entry.event), treatment=fold(entry.treatment))
     return replace(study, entry=_with_folded_lists(entry))
+
+
+def _with_folded_sets(section: str, entries: Mapping[str, Lookback]) -> dict[str, Lookback] | UnsetType:
+    named = _by_folded_name(section, entries)
+    return {name: replace(each, concepts=fold(each.concepts)) for name, each in named.items()} or UNSET
 
 
 def _with_folded_lists(index: Index) -> Index:
@@ -245,7 +279,7 @@ def _check_index(design: Design) -> None:
     first, second = (design.concepts[name] for name in design.arms)
     if _listed(first) == _listed(second):
         raise StudyError(f"{design.arms[0]!r} and {design.arms[1]!r} must be different concept sets.")
-    for name in {*design.arms} & {*design.outcomes}:
+    for name in () if design.measures else {*design.arms} & {*design.outcomes}:
         raise StudyError(f"The concept set {name!r} defines the arms, so it cannot be an outcome.")
     for name in {*design.arms} & {*design.censoring}:
         raise StudyError(
@@ -292,16 +326,16 @@ def _check_window(where: str, window: Window, time_zero: int) -> None:
 
 def _check_lookbacks(design: Design) -> None:
     if len(design.lookbacks) > MAX_LOOKBACKS:
-        raise StudyError(f"[lookbacks] may have at most {MAX_LOOKBACKS} entries.")
+        raise StudyError(f"[lookbacks] and [measures] may have at most {MAX_LOOKBACKS} entries in all.")
     for name, lookback in design.lookbacks.items():
-        _check_window(f"The lookback {name!r}", lookback.days, design.landmark)
+        kind = "measure" if name in (design.measures or ()) else "lookback"
+        if kind == "lookback":
+            _check_window(f"The lookback {name!r}", lookback.days, design.landmark)
         if lookback.take == "latest" and design.concepts[lookback.concepts].gap_days is not None:
-            raise StudyError(
-                f"The lookback {name!r} takes a value, which a set with `gap_days` does not have."
-            )
+            raise StudyError(f"The {kind} {name!r} takes a value, which a set with `gap_days` does not have.")
         if (lookback.take == "latest") != (lookback.unit is not None):
             raise StudyError(
-                f'In the lookback {name!r}, take = "latest" and `unit` need each other. The unit is a '
+                f'In the {kind} {name!r}, take = "latest" and `unit` need each other. The unit is a '
                 "concept id, or 0 for values that have none."
             )
         units = [
@@ -311,11 +345,11 @@ def _check_lookbacks(design: Design) -> None:
         ]
         if len(units) > 1 and (lookback.unit is None or len({*units}) < len(units)):
             raise StudyError(
-                f"The lookback {name!r} needs a `unit` beside its `other_units` or `ignored_units`, and may "
+                f"The {kind} {name!r} needs a `unit` beside its `other_units` or `ignored_units`, and may "
                 "name each unit only once."
             )
         if not 0 <= (lookback.unit or 0) < 2**53:
-            raise StudyError(f"The `unit` of the lookback {name!r} is not a concept id.")
+            raise StudyError(f"The `unit` of the {kind} {name!r} is not a concept id.")
 
 
 def _check_names(design: Design) -> None:

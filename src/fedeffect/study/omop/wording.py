@@ -6,6 +6,7 @@ from msgspec import UNSET
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import Design, design_of
+from fedeffect.study.omop.measures import measures_in_words
 from fedeffect.study.omop.sections import death_in_words
 
 
@@ -22,8 +23,13 @@ def design_by_component(question: Question) -> Iterator[tuple[str, str]]:
         "Outcomes": _outcome,
         "Follow-up": _follow_up,
     }
+    if design.measures:
+        del parts["Outcomes"], parts["Follow-up"]
     for component, sentences in parts.items():
         yield from ((component, sentence) for sentence in sentences(design))
+    if design.measures:
+        yield from measures_in_words(question)
+        yield from (("Follow-up", sentence) for sentence in _censoring(design))
     if excluded := design.index.excluded_covariates:
         yield "Assignment", f"Records of {' or '.join(excluded)} are left out of the patients' histories."
 
@@ -55,6 +61,8 @@ def _eligibility(design: Design) -> Iterator[str]:
         )
     if design.new_users:
         yield "Those who start both drugs on day 0 are left out."
+    if design.measures:
+        return
     if design.concepts[design.outcomes[0]].next:
         yield f"An earlier {design.arms[0]} leaves nobody out."
     elif index.outcome_washout_days is UNSET:
@@ -79,6 +87,12 @@ def _follow_up(design: Design) -> Iterator[str]:
     yield f"Follow-up ends {end}, at death, or when observation ends."
     if design.from_discharge:
         yield "A transfer is no discharge. A patient who dies in hospital counts as dying on the first day."
+    yield from _censoring(design)
+    if design.concepts[design.outcomes[0]].death is not True:
+        yield "Where a hospital records deaths, one that is not the outcome is a competing event."
+
+
+def _censoring(design: Design) -> Iterator[str]:
     if design.censoring:
         yield f"It is censored at a record of {' or '.join(design.censoring)}."
     if design.new_users and (rule := design.new_users.on_treatment):
@@ -87,8 +101,6 @@ def _follow_up(design: Design) -> Iterator[str]:
             f"It also ends {rule.lag_days} days after treatment stops, allowing gaps of {rule.gap_days} "
             f"days{switch}."
         )
-    if design.concepts[design.outcomes[0]].death is not True:
-        yield "Where a hospital records deaths, one that is not the outcome is a competing event."
 
 
 def _qualifications(design: Design, name: str) -> Iterator[str]:

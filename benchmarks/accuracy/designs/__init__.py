@@ -1,0 +1,1 @@
+"""Each design, beside an independent analysis of the pooled rows."""

@@ -1,0 +1,65 @@
+"""Each design on real processes: from the command line, from Python and in a browser."""
+
+import pytest
+import tomli_w
+
+from benchmarks.accuracy.designs import measures
+from benchmarks.accuracy.designs.worlds import WORLDS, drawn
+from fedeffect.client import Client
+from tests.console.browser import browser, console
+from tests.console.test_acting import download, press, upload
+from tests.end_to_end.network import Network, fedeffect
+
+
+def running(name, folders):
+    folder = folders.mktemp(name)
+    _, rows = drawn(WORLDS[name]._replace(sizes=(2000, 1200)), 0, folder)
+    with Network(folder / "sites", folder / "home") as network:
+        yield network, rows
+
+
+@pytest.fixture(scope="module")
+def clinics(tmp_path_factory):
+    yield from running("values", tmp_path_factory)
+
+
+def audited(network, document, folder):
+    """The result of `submit`, once its bundle has been recomputed and Python has read the same."""
+    (folder / "study.toml").write_text(tomli_w.dumps(document))
+    result = network.json("submit", folder / "study.toml", "--wait")
+    network.command("export", result["study"], "--out", folder / "bundle")
+    assert result["digest"] in fedeffect("audit", folder / "bundle").stdout
+    assert {site["status"] for site in result["sites"]} == {"included"}
+    with Client(network.home) as client:
+        assert client.show(result["study"]).publication.digest == result["digest"]
+    return result
+
+
+def test_a_measure_is_estimated_and_audited(clinics, tmp_path):
+    network, rows = clinics
+    result = audited(network, measures.VALUES, tmp_path)
+    _, pooled, error = measures.values(rows)["effect"]
+    assert result["effect"]["estimate"] == pytest.approx(pooled, abs=2 * error)
+
+
+def test_a_measure_is_defined_in_the_console(clinics):
+    network, _ = clinics
+    with console(network.home) as address, browser() as page:
+        timed = {key: measures.VALUES[key] for key in ("concepts", "new_users")} | {"outcome": "admission"}
+        upload(
+            page, address, **{"study.toml": tomli_w.dumps(timed | {"follow_up": {"horizon": 90}}).encode()}
+        )
+        page.get_by_label("Days of follow-up").fill("")
+        page.get_by_text("Outcomes that are values or counts").click()
+        table = page.locator("details.entry", has=page.locator("[name='measures.0.name']"))
+        table.locator("summary").click()
+        for label, text in {"Name": "admissions", "Concept set": "admission", "Days": "3 to 90"}.items():
+            table.get_by_label(label, exact=True).fill(text)
+        page.get_by_label("Yes or no").check()
+        with page.expect_navigation():
+            table.get_by_role("button", name="Add").click()
+        page.locator("[name=outcome][value=admissions]").check()
+        press(page, "Submit now")
+        page.get_by_text("Download the report").wait_for()
+        report = download(page, "Download the report").read_text()
+        assert "whether there is a record of admission, on days 3 to 90" in report and "had died" in report
