@@ -171,7 +171,9 @@ def _check_next(study: Study) -> None:
             *(study.entry.censor_at or ()),
         )
         if name in others or name == study.entry.treatment:
-            raise StudyError(f"The concept set {name!r} has `next`, so it can only be a timed outcome.")
+            raise StudyError(
+                f"The concept set {name!r} has `next`, so it can only be an outcome with a time."
+            )
 
 
 def _with_rules(design: Design, cohort: str | None) -> str:
