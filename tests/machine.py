@@ -5,13 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from fedeffect.ledger import find_etcd
-
 PUBLIC_DATA = Path(__file__).parents[2] / "shared" / "data"
 """Beside the repository, which holds no copy. docs/accuracy.md lists the files and their credits."""
 STROKE_TRIAL = PUBLIC_DATA / "ist" / "ist.csv.gz"
 
-needs_etcd = pytest.mark.skipif(not find_etcd(), reason="etcd is not on the PATH")
 needs_public_data = pytest.mark.skipif(not PUBLIC_DATA.exists(), reason="the public data sets are not here")
 
 

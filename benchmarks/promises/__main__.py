@@ -61,7 +61,6 @@ def check(fleet: Path, folder: Path) -> None:
 @click.option("--coordinators", default=3)
 @click.option("--scenario", default="demo")
 @click.option("--scale", default=0.05)
-@click.option("--arbiter", default="paxos")
 @click.option("--hosts", is_flag=True, help="Give each node its own network, disk and clock. Needs root.")
 @click.option("--faults", "count", default=20, help="How many strike the coordinators, one after another.")
 @click.option("--seconds", default=float("inf"), help="Start no fault after this long.")

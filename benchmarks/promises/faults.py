@@ -74,12 +74,12 @@ async def pause(strike: Strike[Node], *, helpers: bool = False) -> None:
 
 
 async def freeze(strike: Strike[Node]) -> None:
-    """A pause that stops a coordinator's etcd and workers too."""
+    """A pause that stops a coordinator's workers too."""
     await pause(strike, helpers=True)
 
 
 async def kill_helper(strike: Strike[Node]) -> None:
-    """A site's helper, or a coordinator's etcd and workers, die, and so does any that replaces them."""
+    """A site's helper, or a coordinator's workers, die, and so does any that replaces them."""
     for _ in range(1 + int(strike.seconds)):
         for node in strike.victims:
             node.signal_children(signal.SIGKILL)

@@ -105,7 +105,7 @@ def main() -> None:
 def plan(folder: Path, coordinators: str, port: int, analysts: int, days: float, **recipe: Any) -> None:
     """Enrol every member."""
     replicas = tuple(
-        Replica(f"coordinator-{number + 1}", host, *range(port + 3 * number, port + 3 * number + 3))
+        Replica(f"coordinator-{number + 1}", host, *range(port + 3 * number, port + 3 * number + 2))
         for number, host in enumerate(coordinators.split(","))
     )
     enrol(folder, recipe, replicas, analysts, days)

@@ -44,7 +44,6 @@ class Trial:
     coordinators: int = 3
     scenario: str = "demo"
     scale: float = 0.05
-    arbiter: str = "paxos"
     hosts: bool = False
     encore: Sequence[str] = ()
     """Further faults, while every site is up and only its data is being damaged."""
@@ -110,7 +109,7 @@ def _prepare(fleet: Fleet, trial: Trial) -> list[Node]:
         members.append(node := Host(role, home, number) if trial.hosts else Node(role, home))
         fleets.prepare.main([str(fleet.path), name, str(home)], standalone_mode=False)
         if role == "coordinator":
-            _configure(node, trial)
+            _configure(node)
             node.keep_disk()
         elif name == fleet.world.sites[-1].name:
             tighten_budget(fleet, home)
@@ -125,9 +124,9 @@ def tighten_budget(fleet: Fleet, home: Path) -> None:
     write_policy(SiteHome(home).policy_file, replace(open_policy(), approval=approval))
 
 
-def _configure(node: Node, trial: Trial) -> None:
+def _configure(node: Node) -> None:
     node.home.mkdir(exist_ok=True)
-    (node.home / "coordinator.toml").write_text(f'arbiter = "{trial.arbiter}"\nworkers = 2\n')
+    (node.home / "coordinator.toml").write_text("workers = 2\n")
 
 
 def _guests(fleet: Fleet, trial: Trial, first: int, ports: Ports) -> dict[Node, Replica]:
@@ -136,8 +135,8 @@ def _guests(fleet: Fleet, trial: Trial, first: int, ports: Ports) -> dict[Node, 
         home, port = fleet.path / "nodes" / f"spare-{number}", ports.claim_in_a_row(3)
         node = Host("coordinator", home, number) if trial.hosts else Node("coordinator", home)
         host = nodes.address(number) if trial.hosts else LOOPBACK
-        guests[node] = Replica(node.name, host, port, port + 1, port + 2)
-        _configure(node, trial)
+        guests[node] = Replica(node.name, host, port, port + 1)
+        _configure(node)
     return guests
 
 

@@ -100,7 +100,7 @@ class Node:
 
     def keep_disk(self) -> None:
         shutil.rmtree(self.old_disk, ignore_errors=True)
-        shutil.copytree(self.home / "data", self.old_disk, ignore=shutil.ignore_patterns("arbiter"))
+        shutil.copytree(self.home / "data", self.old_disk)
 
     def swap_disk(self, other: Path | None) -> None:
         """Renaming, since a dead node's helpers may take a moment to stop writing."""

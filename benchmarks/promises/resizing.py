@@ -75,7 +75,7 @@ class Resizer:
         """To another port with its data, and back without."""
         node = strike.victims[0]
         usual, grant = self._founders[node.name], node.home.with_suffix(".grant")
-        away = Replica(usual.name, usual.host, *range(self._spare, self._spare + 3))
+        away = Replica(usual.name, usual.host, self._spare, self._spare + 1)
         for replica in (away, usual):
             node.signal(signal.SIGKILL)
             await asyncio.to_thread(node.kill)

@@ -85,7 +85,7 @@ class WrongDisks:
             node.start()
 
 
-_SCRATCH = shutil.ignore_patterns("arbiter", "lost+found")
+_SCRATCH = shutil.ignore_patterns("lost+found")
 
 
 async def _stop(node: Node) -> None:

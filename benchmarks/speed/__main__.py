@@ -173,7 +173,7 @@ def main(
         shutil.rmtree(folder / "fleet", ignore_errors=True)
         with Ports() as ports:
             names = (f"coordinator-{number}" for number in (1, 2, 3))
-            replicas = tuple(Replica(name, LOOPBACK, *(ports.claim() for _ in range(3))) for name in names)
+            replicas = tuple(Replica(name, LOOPBACK, ports.claim(), ports.claim()) for name in names)
             world = {"scenario": scenario, "scale": scale, "seed": data_seed, "sites": sites}
             fleet = enrol(folder / "fleet", world, replicas, 1 if trial.case == "tables" else 300)
             paths, began = tables.write(fleet, kept), time.monotonic()

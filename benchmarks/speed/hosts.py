@@ -52,14 +52,14 @@ machine_options = together(
 
 def replicas_at(hosts: str, port: int) -> tuple[Replica, ...]:
     return tuple(
-        Replica(f"coordinator-{at + 1}", host, *range(port + 3 * at, port + 3 * at + 3))
+        Replica(f"coordinator-{at + 1}", host, *range(port + 3 * at, port + 3 * at + 2))
         for at, host in enumerate(hosts.split(","))
     )
 
 
 def replicas_here(ports: Ports, count: int = 3) -> tuple[Replica, ...]:
     names = (f"coordinator-{at + 1}" for at in range(count))
-    return tuple(Replica(name, LOOPBACK, *(ports.claim() for _ in range(3))) for name in names)
+    return tuple(Replica(name, LOOPBACK, ports.claim(), ports.claim()) for name in names)
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """Times the ledger on real processes over loopback.
 
-python -m benchmarks.speed.ledger outages --arbiter etcd --replicas 5
-python -m benchmarks.speed.ledger load --arbiter paxos
+python -m benchmarks.speed.ledger outages --replicas 5
+python -m benchmarks.speed.ledger load
 python -m benchmarks.speed.ledger growth --records 500000
 """
 
@@ -162,13 +162,12 @@ async def growth(nodes, records):
 
 @click.command()
 @click.argument("case", type=click.Choice(["outages", "load", "growth"]))
-@click.option("--arbiter", type=click.Choice(["etcd", "paxos"]), default="paxos")
 @click.option("--replicas", default=3)
 @click.option("--repeats", default=10)
 @click.option("--records", default=500_000)
-def main(case, arbiter, replicas, repeats, records):
+def main(case, replicas, repeats, records):
     async def run(folder):
-        async with running(folder, replicas, arbiter) as nodes:
+        async with running(folder, replicas) as nodes:
             if case == "outages":
                 await outages(nodes, repeats)
             else:

@@ -65,7 +65,7 @@ class Machine:
         os.kill(self.coordinators.popitem()[1], signal.SIGKILL)
 
     def cpu_s(self) -> dict[str, float]:
-        """With each node's workers, living or ended, and a coordinator's etcd. A crash loses a site's."""
+        """With each node's workers, living or ended. A crash loses a site's."""
         nodes = (self.sites | self.coordinators).items()
         return {name: sum(sum(process.cpu_times()[:4]) for process in family(pid)) for name, pid in nodes}
 

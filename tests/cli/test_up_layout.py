@@ -1,16 +1,11 @@
 """What `up` makes of a home that an earlier command left half changed."""
 
-import pytest
-
 from fedeffect import coordinator
 from fedeffect.identity.addresses import Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
-from fedeffect.ledger import find_etcd
 from fedeffect.local.layout import lay_out
 from fedeffect.local.ports import LOOPBACK, Ports
-
-needs_etcd = pytest.mark.skipif(not find_etcd(), reason="etcd is not on the PATH")
 
 
 def laid_out(home, replicas=None):
@@ -25,16 +20,14 @@ def test_up_carries_on_from_a_ledger_that_was_founded_and_never_enrolled(tmp_pat
     assert Home(folder).credential().identity.name == "coordinator-1"
 
 
-@needs_etcd
 def test_up_founds_no_coordinator_that_was_added_later(tmp_path):
     laid_out(tmp_path)
     before = (authority := Authority(tmp_path / "authority")).network()
-    added = [Replica(f"added-{at}", LOOPBACK, at, at + 1, at + 2) for at in (40_000, 40_010)]
+    added = [Replica(f"added-{at}", LOOPBACK, at, at + 1) for at in (40_000, 40_010)]
     authority.keep_network(before.revised([*before.coordinators, *added], before.by_name))
     assert [node.data.exists() for node in laid_out(tmp_path).values()] == [True, False, False]
 
 
-@needs_etcd
 def test_up_starts_those_who_are_leaving_and_keeps_the_lists_revision(tmp_path):
     first, *_ = laid_out(tmp_path, 3).values()
     before = Home(first.home).network()

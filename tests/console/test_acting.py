@@ -16,7 +16,6 @@ import tomli_w
 from fedeffect.client import Client
 from fedeffect.combining.bundle import audit
 from fedeffect.console import wording
-from fedeffect.ledger import find_etcd
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
 from fedeffect.wire import routes
@@ -86,8 +85,6 @@ def origin_of(address):
 
 
 def test_a_new_omop_question_becomes_a_report_while_each_coordinator_is_killed_in_turn(tmp_path):
-    if not find_etcd():
-        pytest.skip("etcd is not on the PATH")
     hospitals = omop.make_network([2000, 1500, 1200], seed=1, treatments=("alfazide", "bravozide"))
     omop.write(hospitals, tmp_path / "sites")
     with (

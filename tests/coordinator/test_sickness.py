@@ -18,11 +18,6 @@ def certificate(serial):
     return Credential(Identity("site", "s1"), serial, expires=4e9, issued=0.0)
 
 
-def break_arbiter(machine):
-    machine.arbiter_broken = True
-    machine.run.arbiter_killed.set()
-
-
 def set_clock_ahead(machine):
     machine.run.coordinator.gossip.health_monitor._calendar = lambda: 1e9 + now() + 400 * 86_400
 
@@ -30,7 +25,6 @@ def set_clock_ahead(machine):
 @pytest.mark.parametrize(
     ("strike", "words"),
     [
-        (break_arbiter, "arbiter cannot start"),
         (lambda machine: machine.vanish(), "data folder has gone"),
         (lambda machine: setattr(machine, "full", True), "full"),
         (set_clock_ahead, "400 days ahead"),

@@ -6,13 +6,13 @@ import shutil
 import signal
 import ssl
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from contextlib import chdir, closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-import psutil
 import pytest
 from msgspec import to_builtins
 from msgspec.structs import replace
@@ -22,7 +22,6 @@ from fedeffect.client import Client
 from fedeffect.coordinator.cluster.restores import HEARING_S
 from fedeffect.identity import pki
 from fedeffect.identity.home import Home, read_certificate, read_key, write_toml
-from fedeffect.ledger import find_etcd
 from fedeffect.ledger.folder import inspected_store
 from fedeffect.ledger.network import _prefix
 from fedeffect.ledger.rows import StoreView
@@ -33,9 +32,6 @@ from fedeffect.wire.mark import KeptMark
 from tests.end_to_end.network import PATIENCE_S, eventually, fedeffect
 from tests.end_to_end.test_deploying import enrol, step
 from tests.end_to_end.test_resizing import Machines
-from tests.ledger.links import etcd_access
-
-pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
 
 
 def ask(machines, name, path, body=None, member="bo", headers=None):
@@ -412,29 +408,11 @@ def opens(port, path, context):
 
 
 def opened_by(holder):
-    """Which of c1's ports answer. No coordinator's key opens etcd's."""
+    """Which of c1's ports answer."""
     c1 = Home(Path("c1")).network().coordinator("c1")
     prefix = _prefix("c1")
     paths = {c1.port: "/v1/network", c1.peer_port: f"{prefix}/small-files/0"}
     return [opens(port, path, Home(Path(holder)).client_context()) for port, path in paths.items()]
-
-
-def test_a_removed_coordinators_etcd_is_refused(stack):
-    machines = Machines(stack, ["c1", "c2", "c3"], "etcd")
-    machines.await_coordinators("c1", "c2", "c3")
-    port = Home(Path("c1")).network().coordinator("c1").arbiter_port
-
-    def admitted(name):
-        with suppress(ValueError, KeyError, OSError, psutil.Error):  # between two etcds
-            _, context = etcd_access(machines.running[name].pid)
-            context.verify_mode = ssl.CERT_NONE  # so that only the server can refuse
-            return opens(port, "/version", context) and context
-
-    removed = eventually(lambda: admitted("c3"))
-    machines.follow("fedeffect network shrink c3 --authority authority --home operator")
-    machines.await_coordinators("c1", "c2")
-    eventually(lambda: admitted("c2") and not opens(port, "/version", removed) and admitted("c2"))
-    assert not opens(port, "/version", removed)
 
 
 def test_a_removed_coordinators_key_opens_nothing(stack):
@@ -725,11 +703,21 @@ def test_disks_that_know_of_a_loss_do_not_set_the_latest_one_aside(stack, study,
     assert not any(Path().glob("c?/data/ledger/set-aside-*"))
 
 
-def test_coordinators_serve_though_only_some_name_etcd(stack, study):
+def test_homes_that_name_etcd_and_its_port_serve_and_grow_without_either(stack, study):
     machines = Machines(stack, ["c1", "c2", "c3"])
-    machines.kill("c1")
-    Path("c1/coordinator.toml").write_text('arbiter = "etcd"\n')
-    machines.start("c1")
-    eventually(lambda: ask(machines, "c1", "/v1/sites")[0] == 200)
+    path = publish(study)
+    for name in ("c1", "c2", "c3"):
+        machines.kill(name)
+    for listed in Path().glob("*/network.toml"):
+        text = listed.read_text().replace("peer_port =", "arbiter_port = 7445, peer_port =")
+        assert "arbiter_port" in tomllib.loads(text)["coordinators"][0]
+        listed.write_text(text)
+    for name, arbiter in {"c1": "etcd", "c2": "etcd", "c3": "paxos"}.items():
+        Path(name, "coordinator.toml").write_text(f'arbiter = "{arbiter}"\n')
+        machines.start(name)
+    eventually(lambda: ask(machines, "c1", path)[0] == 200)
+    grow(machines, "c4")
+    machines.await_coordinators("c1", "c2", "c3", "c4")
+    assert "arbiter_port" not in Path("c1/network.toml").read_text()
     machines.kill("c3")
     assert ask(machines, "c1", publish(study))[0] == 200

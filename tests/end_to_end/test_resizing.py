@@ -17,7 +17,6 @@ from fedeffect.cli.exits import Failure
 from fedeffect.cli.network import shrink
 from fedeffect.client import Client
 from fedeffect.identity.home import Home
-from fedeffect.ledger import find_etcd
 from fedeffect.local.ports import Ports
 from fedeffect.wire import routes
 from tests.end_to_end import hospitals
@@ -27,17 +26,14 @@ from tests.end_to_end.test_deploying import enrol, step
 MANUAL = (Path(__file__).parents[2] / "docs/operating.md").read_text()
 HOSTS = {f"c{n}.example.org": f"127.0.0.{n}" for n in range(1, 6)} | {"new.example.org": "127.0.0.6"}
 
-pytestmark = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
-
 
 class Machines:
     """A folder and a loopback address for each machine."""
 
-    def __init__(self, stack, founders, arbiter=None):
-        self._arbiter = arbiter
+    def __init__(self, stack, founders):
         self.running, ports = {}, stack.enter_context(Ports())
         stack.callback(lambda: [self.kill(name) for name in list(self.running)])
-        self.port = ports.claim_in_a_row(3)  # members', peers' and etcd's
+        self.port = ports.claim_in_a_row(2)  # members' and peers'
         self.follow(
             "fedeffect network create trial --authority authority "
             + " ".join(f"--coordinator {name}={name}.example.org" for name in founders)
@@ -59,8 +55,6 @@ class Machines:
         eventually(self.operator.sites)
 
     def start(self, name, role="coordinator"):
-        if self._arbiter and role == "coordinator":
-            Path(name, "coordinator.toml").write_text(f'arbiter = "{self._arbiter}"\n')
         self.running[name] = subprocess.Popen([*COMMAND, role, "--home", name])
 
     def kill(self, name):
@@ -102,10 +96,9 @@ def test_a_growth_is_refused_while_a_port_is_taken_and_can_be_called_off_twice(t
     monkeypatch.chdir(tmp_path)
     grow = "fedeffect network grow c2=c2.example.org --authority authority --home operator"
     with ExitStack() as stack:
-        machines = Machines(stack, ["c1"], "etcd")
-        for offset in (1, 2):
-            with socket.create_server(("127.0.0.1", machines.port + offset)):
-                assert "free that port" in machines.follow(grow, expect=2)
+        machines = Machines(stack, ["c1"])
+        with socket.create_server(("127.0.0.1", machines.port + 1)):
+            assert "free that port" in machines.follow(grow, expect=2)
         machines.follow(grow)
         assert "c2" in Home(Path("operator")).network().by_name
         before = Path("authority/network.toml").read_bytes()

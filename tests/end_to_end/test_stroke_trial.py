@@ -11,7 +11,7 @@ from collections import defaultdict
 import tomli_w
 
 from tests.end_to_end.network import Network, fedeffect
-from tests.machine import STROKE_TRIAL, needs_etcd, needs_public_data
+from tests.machine import STROKE_TRIAL, needs_public_data
 
 DIFFERENCE, STANDARD_ERROR = -0.00895, 0.00258
 STUDY = {
@@ -34,7 +34,6 @@ RELATED = [
 """Analyses of the same patients, each within a few of another at some country. None may lose one."""
 
 
-@needs_etcd
 @needs_public_data
 def test_heparin_prevents_as_many_recurrent_strokes_as_the_trial_found(tmp_path):
     countries = defaultdict(list)

@@ -12,7 +12,6 @@ from fedeffect.wire.endpoint import Rejected
 from tests.end_to_end import hospitals
 from tests.end_to_end.hospitals import write_study
 from tests.end_to_end.network import Network, eventually, fedeffect, fedeffect_json
-from tests.machine import needs_etcd
 
 FIELDS = """study state version digest round features replicas effect face_value consensus arms attrition
 diagnostics warnings whole_network subgroups sites transfer""".split()  # noqa: SIM905
@@ -108,7 +107,6 @@ def test_a_hospital_approves_rejects_and_withdraws(network, study, tmp_path):
     eventually(lambda: "withdrawn" in network.command("status").stdout)
 
 
-@needs_etcd
 def test_the_digest_is_the_same_in_any_network(sites, study, tmp_path):
     alone = fedeffect_json("run", study, "--sites", sites, "--bundle", tmp_path / "bundle")
     assert alone["digest"] in fedeffect("audit", tmp_path / "bundle").stdout
@@ -121,7 +119,6 @@ def test_the_digest_is_the_same_in_any_network(sites, study, tmp_path):
     assert alone["digest"] == replicated["digest"]
 
 
-@needs_etcd
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
 def test_readers_fail_over_until_the_majority_is_gone(sites, study, tmp_path, fault):
     with Network(sites, tmp_path / "home", "--replicas", 3) as network:

@@ -12,7 +12,7 @@ import pytest
 
 from fedeffect.identity.home import Home
 from tests.end_to_end.network import COMMAND, PATIENCE_S, Network, eventually, fedeffect
-from tests.machine import descendants, is_running, needs_etcd
+from tests.machine import descendants, is_running
 
 
 def listening_addresses(pids):
@@ -40,17 +40,12 @@ def test_however_up_ends_no_node_outlives_it(sites, tmp_path, number):
         assert network.up.stdout.read() == ""
 
 
-@needs_etcd
 def test_killing_a_pid_ends_the_whole_node_and_its_argv_brings_it_back(sites, tmp_path):
-    with Network(sites, tmp_path / "home", "--replicas", 3) as network:
-        for name in network.names("coordinator"):
-            Path(network.nodes[name]["data"]).with_name("coordinator.toml").write_text('arbiter = "etcd"\n')
     with Network(sites, tmp_path / "home", "--replicas", 3) as network:
         for node in network.nodes.values():
             assert Path(node["data"]).is_dir()
             assert not [path for path in Path(node["data"]).rglob("*") if path.suffix in (".pem", ".toml")]
-        helpers = descendants(network.nodes["coordinator-2"]["pid"])
-        assert "etcd\n" in [Path(f"/proc/{pid}/comm").read_text() for pid in helpers]
+        helpers = eventually(lambda: descendants(network.nodes["coordinator-2"]["pid"]))
         network.kill("coordinator-2")
         eventually(lambda: not any(map(is_running, helpers)))
         eventually(lambda: len(network.json("status")["health"]["reachable"]) == 2)
@@ -132,7 +127,7 @@ def test_a_killed_run_leaves_no_copy_of_a_table(sites, study, tmp_path, kill):
         assert run.wait(PATIENCE_S) == -signal.SIGKILL
 
 
-def test_the_demo_replicates_without_etcd(tmp_path):
+def test_the_demo_replicates_with_no_other_program(tmp_path):
     demo = fedeffect("demo", env=os.environ | {"PATH": str(tmp_path)})
     assert "3 coordinator replicas" in demo.stderr
     assert "True effect" in demo.stdout

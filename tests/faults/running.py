@@ -5,14 +5,11 @@ import urllib.error
 import urllib.request
 from contextlib import contextmanager
 
-import pytest
-
 from fedeffect.client import Client
 from fedeffect.combining.bundle import audit
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity
-from fedeffect.ledger import find_etcd
 from tests.end_to_end.hospitals import STUDY, write_sites
 from tests.end_to_end.network import PATIENCE_S, Network, eventually
 
@@ -77,8 +74,6 @@ class Running(Network):
 
 @contextmanager
 def running(folder, replicas):
-    if replicas > 1 and not find_etcd():
-        pytest.skip("etcd is not on the PATH")
     with (
         Running(write_sites(folder / "sites"), folder / "home", "--replicas", replicas) as network,
         Client(network.home, patience_s=PATIENCE_S) as network.client,

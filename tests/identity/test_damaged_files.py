@@ -14,7 +14,7 @@ FILES = ["certificate.pem", "key.pem", "coordinators.pem", "members.pem"]
 
 @pytest.fixture
 def root(tmp_path, monkeypatch):
-    Authority.create(tmp_path / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0, 0),)))
+    Authority.create(tmp_path / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0),)))
     enrol(tmp_path, "coordinator", "c1")
     monkeypatch.chdir(tmp_path)
     return tmp_path

@@ -21,7 +21,7 @@ as_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a fil
 
 
 def users_home(root, role):
-    Authority.create(root / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0, 0),)))
+    Authority.create(root / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0),)))
     path = enrol(root, role, "c1")
     for each in (path, *path.rglob("*")):
         os.chown(each, USER, USER)
@@ -107,7 +107,7 @@ def test_a_withdrawal_that_an_earlier_release_left_unreadable_can_be_told(tmp_pa
             raise PermissionError(errno.EACCES, "Permission denied")
         return read(path, **options)
 
-    Authority.create(tmp_path / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0, 0),)))
+    Authority.create(tmp_path / "authority", Network("test", (Replica("c1", "127.0.0.1", 0, 0),)))
     site = SiteHome(enrol(tmp_path, "site", "county"))
     site.withdrawn_file.touch()
     monkeypatch.setattr(Path, "read_text", read_text)

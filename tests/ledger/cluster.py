@@ -1,7 +1,6 @@
 """Ledger replicas as real processes on loopback, and the faults that can be done to them."""
 
 import asyncio
-import os
 import shutil
 import signal
 import subprocess
@@ -31,15 +30,14 @@ def issue_credentials(folder, names):
     return issued
 
 
-def configure(folder, size, arbiter, ports):
+def configure(folder, size, ports):
     names = [f"r{i}" for i in range(size)]
-    peers = tuple(Peer(name, "127.0.0.1", ports.claim(), ports.claim()) for name in names)
+    peers = tuple(Peer(name, "127.0.0.1", ports.claim()) for name in names)
     issued = issue_credentials(folder / "keys", names)
     for name in names:
         initialise(folder / name)
     return [
-        LedgerConfig(folder=folder / name, name=name, peers=peers, credentials=issued[name], arbiter=arbiter)
-        for name in names
+        LedgerConfig(folder=folder / name, name=name, peers=peers, credentials=issued[name]) for name in names
     ]
 
 
@@ -64,10 +62,6 @@ class Node:
         with self.folder.with_suffix(".log").open("ab") as log:
             self.process = subprocess.Popen([sys.executable, program, settings, str(self.port)], stderr=log)
 
-    def children(self):
-        tasks = Path(f"/proc/{self.process.pid}/task")
-        return [int(pid) for pid in (tasks / str(self.process.pid) / "children").read_text().split()]
-
     def kill(self):
         if self.process:
             self.process.kill()
@@ -75,20 +69,16 @@ class Node:
 
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)
-        for pid in self.children():
-            os.kill(pid, signal.SIGSTOP)
 
     def resume(self):
-        for pid in [*self.children(), self.process.pid]:
-            os.kill(pid, signal.SIGCONT)
+        self.process.send_signal(signal.SIGCONT)
 
     def copy_disk(self):
-        return shutil.copytree(self.folder, self.folder.with_suffix(".old"), ignore=lambda *_: ["arbiter"])
+        return shutil.copytree(self.folder, self.folder.with_suffix(".old"))
 
     def replace_disk(self, old=None):
         self.kill()
-        while self.folder.exists():  # its etcd may take a moment longer to die
-            shutil.rmtree(self.folder, ignore_errors=True)
+        shutil.rmtree(self.folder, ignore_errors=True)
         if old:
             shutil.move(old, self.folder)
 
@@ -136,13 +126,13 @@ async def all_serving(nodes):
 
 
 @asynccontextmanager
-async def running(folder, size, arbiter):
+async def running(folder, size):
     async with (
         aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session,
         AsyncExitStack() as stack,
     ):
         ports = stack.enter_context(Ports())
-        nodes = [Node(config, session, ports.claim()) for config in configure(folder, size, arbiter, ports)]
+        nodes = [Node(config, session, ports.claim()) for config in configure(folder, size, ports)]
         try:
             for node in nodes:
                 node.start()
@@ -151,4 +141,3 @@ async def running(folder, size, arbiter):
         finally:
             for node in nodes:
                 node.kill()
-                shutil.rmtree(node.folder / "arbiter", ignore_errors=True)

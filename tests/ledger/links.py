@@ -4,7 +4,6 @@ import asyncio
 import math
 import random
 import socket
-import ssl
 import struct
 import sys
 import threading
@@ -15,10 +14,6 @@ from functools import partial
 from pathlib import Path
 from time import monotonic
 
-import aiohttp
-import psutil
-
-from fedeffect.identity.tls import Context
 from fedeffect.ledger.tasks import Tasks
 
 FRONT, BEHIND = "127.0.0.1", "127.0.0.2"
@@ -43,7 +38,7 @@ class Links:
         self._random, self._free_at = random.Random(0), defaultdict(float)
 
     async def slow_down(self, name, one_way_s):
-        """By steps, so that no gap is long enough for an election."""
+        """By steps, so that it never falls silent."""
         for step in range(1, 31):
             self.faulty[name] = Link(max(one_way_s * step / 30, self.usual.one_way_s))
             await asyncio.sleep(0.1)
@@ -57,8 +52,8 @@ class Links:
     def _caller(self, writer):
         link = f"socket:[{_inode(writer.get_extra_info('peername'), writer.get_extra_info('sockname'))}]"
         for name, pid in self._pids().items():
-            with suppress(OSError, psutil.Error):
-                if any(_holds(each, link) for each in (pid, *(etcd.pid for etcd in _etcds(pid)))):
+            with suppress(OSError):
+                if _holds(pid, link):
                     return name
         return None
 
@@ -153,33 +148,3 @@ def _holds(pid, link):
             if descriptor.readlink().name == link:
                 return True
     return False
-
-
-def _etcds(pid):
-    children = map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
-    return [child for child in map(psutil.Process, children) if child.name() == "etcd"]
-
-
-def etcd_access(pid):
-    """The local address of this process's etcd, and a TLS context with that etcd's own certificate."""
-    (etcd,) = _etcds(pid)
-    flags = dict(word.replace("/self/", f"/{etcd.pid}/").partition("=")[::2] for word in etcd.cmdline())
-    certificate, key = flags["--cert-file"], flags["--key-file"]
-    return flags["--listen-client-urls"], Context.of(ssl.PROTOCOL_TLS_CLIENT, certificate, key, certificate)
-
-
-async def leads(pid):
-    url, tls = etcd_access(pid)
-    async with aiohttp.ClientSession() as session:
-        return "etcd_server_is_leader 1" in await (await session.get(f"{url}/metrics", ssl=tls)).text()
-
-
-async def leader_among(pids):
-    """The key of the process whose etcd leads, once one does. A busy machine has elections of its own."""
-    async with asyncio.timeout(90):
-        while True:
-            with suppress(aiohttp.ClientError, OSError, ValueError, KeyError, psutil.Error):  # a new epoch
-                leaders = [name for name, pid in pids.items() if await leads(pid)]
-                if len(leaders) == 1:
-                    return leaders[0]
-            await asyncio.sleep(0.02)

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import sys
-import time
 from pathlib import Path
 
 import msgspec
@@ -13,16 +12,8 @@ from aiohttp import web
 from fedeffect.ledger import LedgerConfig, MissingFile, Unavailable, open_ledger
 
 
-async def dawdle(passes, each_s):
-    """Makes the event loop as slow as a saturated one."""
-    for _ in range(passes):
-        time.sleep(each_s)
-        await asyncio.sleep(0)
-
-
 async def main(config, port):
     async with open_ledger(config) as ledger:
-        ledger.dawdle = dawdle
 
         async def call(request):
             method = getattr(ledger, request.match_info["method"])

@@ -1,4 +1,4 @@
-"""Three real replicas, while one's link goes bad and recovers. With etcd, that one is its leader."""
+"""Three real replicas, while one's link goes bad and recovers."""
 
 import asyncio
 from contextlib import AsyncExitStack
@@ -9,23 +9,21 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.coordinator.settings import Settings
 from fedeffect.local.ports import Ports
-from tests.ledger.cluster import Node, all_serving, configure, running
-from tests.ledger.links import BEHIND, Link, leader_among, relayed
-from tests.machine import needs_etcd
+from tests.ledger.cluster import Node, all_serving, configure
+from tests.ledger.links import BEHIND, Link, relayed
 
 FAULT_S = 12
 FAULTS = {"slow": Link(0.45), "lossy": Link(0.02, loss=0.2), "cut off": Link(is_cut=True)}
 
 
-async def longest_pause_s(folder, arbiter, fault, usual_s):
+async def longest_pause_s(folder, fault, usual_s):
     async with AsyncExitStack() as stack:
         session = await stack.enter_async_context(aiohttp.ClientSession())
         ports = stack.enter_context(Ports())
-        configs = [replace(each, listen_host=BEHIND) for each in configure(folder, 3, arbiter, ports)]
+        configs = [replace(each, listen_host=BEHIND) for each in configure(folder, 3, ports)]
         nodes = {config.name: Node(config, session, ports.claim()) for config in configs}
-        private = [(peer.name, port) for peer in configs[0].peers for port in (peer.port, peer.arbiter_port)]
+        private = [(peer.name, peer.port) for peer in configs[0].peers]
 
         def pids():
             return {name: node.process.pid for name, node in nodes.items()}
@@ -37,7 +35,7 @@ async def longest_pause_s(folder, arbiter, fault, usual_s):
         await all_serving([*nodes.values()])
         await nodes["r0"].retry("create", "first", b"")
         await asyncio.sleep(2)
-        struck = await leader_among(pids()) if arbiter == "etcd" else "r0"
+        struck = "r0"
         writer, times = next(node for name, node in nodes.items() if name != struck), [monotonic()]
 
         async def write():
@@ -69,28 +67,12 @@ async def longest_pause_s(folder, arbiter, fault, usual_s):
 @pytest.mark.parametrize(
     ("fault", "usual_s"), [*((fault, 0.04) for fault in ("slowing", *FAULTS, "killed")), ("killed", 0.075)]
 )
-async def test_by_default_writes_over_long_links_pause_for_under_two_seconds(tmp_path, fault, usual_s):
-    assert await longest_pause_s(tmp_path, Settings().arbiter, fault, usual_s) < 2
+async def test_writes_over_long_links_pause_for_under_two_seconds(tmp_path, fault, usual_s):
+    assert await longest_pause_s(tmp_path, fault, usual_s) < 2
 
 
-@needs_etcd
 @pytest.mark.parametrize(
     ("fault", "usual_s"), [("slowing", 0), ("slow", 0.01), ("lossy", 0), ("cut off", 0.01)]
 )
 async def test_writes_pause_for_under_two_seconds(tmp_path, fault, usual_s):
-    assert await longest_pause_s(tmp_path, "etcd", fault, usual_s) < 2
-
-
-@needs_etcd
-@pytest.mark.xfail(reason="H6: where etcd is chosen, an election on long links takes seconds")
-async def test_with_etcd_writes_over_long_links_pause_for_under_two_seconds(tmp_path):
-    assert await longest_pause_s(tmp_path, "etcd", "slow", 0.04) < 2
-
-
-@needs_etcd
-async def test_a_busy_replica_whose_etcd_is_prompt_keeps_the_lead(tmp_path):
-    async with running(tmp_path, 3, "etcd") as nodes:
-        await nodes[0].retry("create", "first", b"")
-        busy = await leader_among({node: node.process.pid for node in nodes})
-        await busy.call("dawdle", 60, 0.12)
-        assert "stops leading" not in busy.folder.with_suffix(".log").read_text()
+    assert await longest_pause_s(tmp_path, fault, usual_s) < 2

@@ -20,8 +20,7 @@ from fedeffect.ledger import (
     restore,
 )
 from fedeffect.ledger.files import FileFolder
-from fedeffect.local.ports import Ports
-from tests.ledger.cluster import configure, eventually
+from tests.ledger.cluster import eventually
 
 
 @pytest.fixture
@@ -269,12 +268,6 @@ async def test_a_backup_waits_for_a_file_that_its_replica_is_still_fetching(ledg
     path = await ledger.file_path(digest)
     asyncio.get_running_loop().call_later(1, path.rename(tmp_path / "on its way").rename, path)
     assert await asyncio.to_thread(back_up, config.folder, tmp_path / "backup") == 1
-
-
-async def test_replicas_never_fall_back_when_etcd_is_missing(tmp_path, monkeypatch):
-    monkeypatch.setenv("PATH", str(tmp_path))
-    with Ports() as ports:
-        assert "need etcd" in await refusal(configure(tmp_path, 3, "etcd", ports)[0])
 
 
 async def test_a_backup_to_the_top_of_a_disk_is_refused_before_it_is_made(

@@ -25,7 +25,7 @@ async def greet(request):
 
 async def test_calls_fail_once_the_certificates_have_ended(tmp_path, monkeypatch):
     with Ports() as ports, closing(FileFolder(tmp_path / "files")) as files:
-        holder, asker, _ = configure(tmp_path, 3, "paxos", ports)
+        holder, asker, _ = configure(tmp_path, 3, ports)
         mesh = Mesh(holder.name, [asker.name], None, Random(0))
         mesh.serve(Greet, greet)
         async with (

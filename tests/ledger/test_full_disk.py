@@ -16,7 +16,7 @@ IN_A_NAMESPACE = ["unshare", "--map-root-user", "--mount"]
 async def restart_beside_a_full_disk(folder):
     (small := folder / "r0").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "none", small], check=True)
-    async with running(folder, 3, "paxos") as nodes:
+    async with running(folder, 3) as nodes:
         await nodes[1].publish("before")
         with suppress(OSError), (small / "filler").open("wb", buffering=0) as filler:
             while True:

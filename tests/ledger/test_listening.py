@@ -25,7 +25,7 @@ def test_the_port_still_accepts_after_memory_was_short_as_a_peer_called(tmp_path
     monkeypatch.setattr(web.Server, "__call__", once_short)
 
     async def fetch(ports, theirs, ours):
-        holder, asker, _ = configure(tmp_path, 3, "paxos", ports)
+        holder, asker, _ = configure(tmp_path, 3, ports)
         await theirs.secure([digest := await theirs.put(b"summary")])
         mesh = Mesh(holder.name, [asker.name], None, Random(0))
         async with (

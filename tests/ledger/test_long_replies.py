@@ -27,7 +27,7 @@ async def test_a_reply_holds_the_shares_of_a_thousand_columns(tmp_path):
         closing(FileFolder(tmp_path / "theirs")) as theirs,
         closing(FileFolder(tmp_path / "ours")) as ours,
     ):
-        holder, asker, _ = configure(tmp_path, 3, "paxos", ports)
+        holder, asker, _ = configure(tmp_path, 3, ports)
         mesh = Mesh(holder.name, [asker.name], None, Random(0))
         mesh.serve(AskMuch, much)
         async with (

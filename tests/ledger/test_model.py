@@ -1,4 +1,4 @@
-"""Checks the models of the epoch protocol. docs/replication.md has the larger runs."""
+"""Checks the models of the epochs and the ballots. docs/ledger.md has the larger runs."""
 
 import shutil
 import subprocess
@@ -14,11 +14,13 @@ needs_spin = pytest.mark.skipif(
 )
 
 
-def check(folder, *flags):
-    shutil.copy(Path(__file__).with_name("epochs.pml"), folder)
-    subprocess.run(["spin", *(f"-D{flag}" for flag in flags), "-a", "epochs.pml"], cwd=folder, check=True)
+def check(folder, *flags, model="epochs.pml"):
+    shutil.copy(Path(__file__).with_name(model), folder)
+    subprocess.run(["spin", *(f"-D{flag}" for flag in flags), "-a", model], cwd=folder, check=True)
     subprocess.run(["gcc", "-w", "-DSAFETY", "-DNOREDUCE", "pan.c", "-o", "pan"], cwd=folder, check=True)
-    return subprocess.run(["./pan", "-n", "-w22"], cwd=folder, capture_output=True, text=True).stdout
+    return subprocess.run(
+        ["./pan", "-n", "-w22", "-m100000"], cwd=folder, capture_output=True, text=True
+    ).stdout
 
 
 @needs_spin
@@ -39,6 +41,34 @@ def test_each_protection_is_needed(tmp_path, flag):
 @pytest.mark.parametrize("flag", ["NO_TIMELINE", "NO_MARK"])
 def test_each_protection_against_a_wrong_restore_is_needed(tmp_path, flag):
     assert "assertion violated" in check(tmp_path, "EPOCHS=2", "CRASHES=2", "RESTORES", flag)
+
+
+@needs_spin
+def test_no_interleaving_of_ballots_chooses_two_values(tmp_path):
+    report = check(tmp_path, model="ballots.pml")
+    assert "errors: 0" in report
+    assert "not completed" not in report
+    assert "too small" not in report
+
+
+@needs_spin
+@pytest.mark.parametrize(
+    "protection",
+    [
+        "MAJORITY",
+        "TOKEN",
+        "PROMISE",
+        "RAISE",
+        "ADOPTION",
+        "LATEST",
+        "PROMISE_CHECK",
+        "ACCEPT_CHECK",
+        "STORED_ANSWER",
+        "TICKET",
+    ],
+)
+def test_each_protection_of_the_ballots_is_needed(tmp_path, protection):
+    assert "assertion violated" in check(tmp_path, f"NO_{protection}", model="ballots.pml")
 
 
 def test_no_way_of_growing_loses_an_acknowledged_value_to_one_old_disk():

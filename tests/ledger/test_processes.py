@@ -4,7 +4,6 @@ import asyncio
 import hashlib
 import os
 import resource
-import signal
 import ssl
 from collections import defaultdict
 from contextlib import suppress
@@ -12,29 +11,19 @@ from contextlib import suppress
 import aiohttp
 import pytest
 
-from fedeffect.ledger import Unavailable, back_up, find_etcd, restore
+from fedeffect.ledger import Unavailable, back_up, restore
 from fedeffect.ledger.network import tls_context
 from tests.ledger.cluster import all_serving, eventually, issue_credentials, running
-from tests.ledger.links import etcd_access
-from tests.machine import is_running, needs_etcd
-
-each_arbiter = pytest.mark.parametrize("arbiter", [pytest.param("etcd", marks=needs_etcd), "paxos"])
 
 
 @pytest.fixture
-def arbiter():
-    return "etcd" if find_etcd() else "paxos"
-
-
-@pytest.fixture
-async def nodes(tmp_path, arbiter):
-    async with running(tmp_path, 3, arbiter) as started:
+async def nodes(tmp_path):
+    async with running(tmp_path, 3) as started:
         yield started
     for log in tmp_path.glob("r?.log"):
         assert "Traceback" not in log.read_text()
 
 
-@each_arbiter
 async def test_racing_writers_agree_and_every_replica_reads_the_winner(nodes):
     for key in map(str, range(20)):
         winners = await asyncio.gather(*(n.retry("create", key, n.config.name.encode()) for n in nodes))
@@ -43,7 +32,7 @@ async def test_racing_writers_agree_and_every_replica_reads_the_winner(nodes):
 
 @pytest.mark.parametrize("disk", ["intact", "old", "empty", "corrupt"])
 async def test_a_write_survives_one_of_its_two_holders_losing_it(nodes, disk):
-    """The schedule in which stock etcd loses an acknowledged write."""
+    """The schedule in which a store that trusts its disks, as Raft does, loses an acknowledged write."""
     a, b, c = nodes
     await a.publish("early")
     a.pause()
@@ -74,7 +63,6 @@ async def test_a_write_survives_one_of_its_two_holders_losing_it(nodes, disk):
     assert await b.retry("create", "acknowledged", b"another") == digest.encode()
 
 
-@each_arbiter
 async def test_kills_in_mid_write_never_change_what_a_client_was_told(nodes):
     """Writers race on every replica, so each kill lands before some acknowledgements and after others."""
     told = defaultdict(set)
@@ -134,7 +122,6 @@ async def test_a_large_file_is_streamed_to_the_others(nodes):
     assert await nodes[2].retry("read_file", digest) == content
 
 
-@each_arbiter
 async def test_a_paused_replica_wakes_to_no_stale_answer(nodes):
     for i, sleeper in enumerate(nodes):
         assert await sleeper.retry("get", str(i)) is None
@@ -218,8 +205,8 @@ async def test_full_disks_refuse_writes_until_space_returns(nodes):
     assert await nodes[2].retry("get", "one full")
 
 
-async def test_five_replicas_survive_an_old_and_an_empty_disk_together(tmp_path, arbiter):
-    async with running(tmp_path, 5, arbiter) as nodes:
+async def test_five_replicas_survive_an_old_and_an_empty_disk_together(tmp_path):
+    async with running(tmp_path, 5) as nodes:
         nodes[0].pause()
         old = nodes[0].copy_disk()
         nodes[0].resume()
@@ -236,51 +223,6 @@ async def test_five_replicas_survive_an_old_and_an_empty_disk_together(tmp_path,
         assert await nodes[0].retry("read_file", digest)
 
 
-@needs_etcd
-async def test_etcd_dies_with_its_replica_and_is_replaced_if_it_dies_alone(nodes):
-    async def each_has_etcd():
-        return all(node.children() for node in nodes)
-
-    await eventually(each_has_etcd)
-    for node in nodes[:2]:
-        os.kill(*node.children(), signal.SIGKILL)
-    await nodes[0].publish("after two etcd members died")
-
-    await eventually(each_has_etcd)
-    (pid,) = nodes[0].children()
-    nodes[0].kill()
-
-    async def gone():
-        return not is_running(pid)
-
-    await eventually(gone)
-
-
-@needs_etcd
-async def test_a_hung_etcd_is_replaced(nodes):
-    await nodes[0].publish("before")
-    for node in nodes:
-        await node.retry("create", node.config.name, b"")
-
-    async def running_etcd():
-        return nodes[0].children()
-
-    (hung,) = await eventually(running_etcd)
-    os.kill(hung, signal.SIGSTOP)
-
-    async def fault():
-        return (await nodes[0].call("status"))["fault"]
-
-    async def recovered():
-        return not await fault()
-
-    assert "etcd decides nothing" in await eventually(fault)
-    await eventually(recovered)
-    assert not is_running(hung)
-    nodes[1].kill()
-    await nodes[2].publish("by the new etcd")
-
-
 async def test_a_replica_whose_folder_is_taken_away_acknowledges_nothing_until_it_is_back(nodes):
     await nodes[0].publish("before")
     nodes[2].pause()
@@ -294,13 +236,11 @@ async def test_a_replica_whose_folder_is_taken_away_acknowledges_nothing_until_i
     assert await nodes[0].retry("get", "without it")
 
 
-@needs_etcd
-async def test_both_ports_refuse_a_certificate_from_another_authority(nodes, tmp_path):
+async def test_the_port_refuses_a_certificate_from_another_authority(nodes, tmp_path):
     await nodes[0].publish("up")
     config = nodes[0].config
     stranger = issue_credentials(tmp_path / "other", ["r1"])["r1"]
     own, foreign = (tls_context(each, ssl.PROTOCOL_TLS_CLIENT) for each in (config.credentials, stranger))
-    _, etcds = etcd_access(nodes[0].process.pid)
     peer = config.peers[0]
 
     async def knock(port, context):
@@ -310,7 +250,5 @@ async def test_both_ports_refuse_a_certificate_from_another_authority(nodes, tmp
             return reply.status
 
     assert await knock(peer.port, own) == 404
-    assert await knock(peer.arbiter_port, etcds) == 200
-    for port, context in [(peer.port, foreign), (peer.arbiter_port, foreign), (peer.arbiter_port, own)]:
-        with pytest.raises((aiohttp.ClientError, ssl.SSLError)):
-            await knock(port, context)
+    with pytest.raises((aiohttp.ClientError, ssl.SSLError)):
+        await knock(peer.port, foreign)

@@ -9,10 +9,9 @@ from types import SimpleNamespace
 
 from msgspec import msgpack
 
-from fedeffect.ledger import Unavailable, etcd
 from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.mesh import Mesh
-from fedeffect.ledger.paxos import PaxosArbiter
+from fedeffect.ledger.paxos import PaxosRequest
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
@@ -42,45 +41,22 @@ def virtually(work):
         return runner.run(work())
 
 
-def decide(monkeypatch, link, records):
-    """Through a stand-in for etcd's member, which sends each proposal to two others."""
-
-    async def create(record, timeout_s):
-        try:
-            await asyncio.wait_for(link.carry(2 * len(record.value)), timeout_s)
-        except TimeoutError:
-            raise Unavailable("etcd does not answer") from None
-        return record
-
-    async def work():
-        arbiter = etcd.EtcdArbiter(lambda: None, Mesh("c1", ["c1"], None, Random(0)))
-        arbiter._term = term = SimpleNamespace(nonce="n", members=["c1"], check=lambda: None)
-        arbiter._member = SimpleNamespace(cluster="n", create=create)
-        return await asyncio.gather(*(arbiter.decide(term, record) for record in records))
-
-    monkeypatch.setattr(etcd, "Launcher", lambda _: SimpleNamespace(certificate=b""))
-    return virtually(work)
-
-
-def test_wide_registrations_are_not_sent_again_while_they_travel(monkeypatch):
-    link, records = Link(), [Record(f"site/{n}", REGISTRATION) for n in range(3)]
-    assert decide(monkeypatch, link, records) == records
-    assert link.messages == 3
-
-
 def decide_by_paxos(link, records, seed=0):
     """Each record is proposed by another of three replicas, which share the link."""
-    names, meshes, stored, random = ("c1", "c2", "c3"), {}, {}, Random(seed)
+    names, terms, stored, random = ("c1", "c2", "c3"), {}, {}, Random(seed)
+
+    async def vote(peer, request):
+        return terms[peer].paxos.vote(request)
 
     async def call(peer, request):
         await link.carry(len(msgpack.encode(request)))
-        reply = await meshes[peer].answer(request)
+        reply = await vote(peer, request)
         await link.carry(len(msgpack.encode(reply)))
         return reply
 
-    async def write(arbiter, term, record):
+    async def write(term, record):
         await asyncio.sleep(random.uniform(0, 2 * link.delay_s))
-        decided = await arbiter.decide(term, record)
+        decided = await term.paxos.decide(record)
         await asyncio.sleep(link.delay_s)
         stored[decided.key] = decided
         return decided
@@ -89,14 +65,20 @@ def decide_by_paxos(link, records, seed=0):
         epoch, writers = Epoch(1, "n", dict.fromkeys(names, ""), voters=names), []
         store = SimpleNamespace(base=0, check_installed=id, rows=SimpleNamespace(record=stored.get))
         for name in names:
-            meshes[name] = mesh = Mesh(name, names, SimpleNamespace(call=call), random)
+            mesh = Mesh(name, names, SimpleNamespace(call=call), random)
             mesh.due_at.update(dict.fromkeys(names, math.inf))
-            arbiter, term = PaxosArbiter(mesh), Term(epoch, mesh, store, None, None)
-            await arbiter.run(term, bool)
-            writers.append(partial(write, arbiter, term))
+            terms[name] = term = Term(epoch, mesh, store, None, None)
+            mesh.serve(PaxosRequest, partial(vote, name))
+            writers.append(partial(write, term))
         return await asyncio.gather(*map(operator.call, writers, records)), now()
 
     return virtually(work)
+
+
+def test_wide_registrations_are_not_sent_again_while_they_travel():
+    link, records = Link(), [Record(f"site/{n}", REGISTRATION) for n in range(3)]
+    assert decide_by_paxos(link, records)[0] == records
+    assert link.bytes // len(REGISTRATION) == 2 * len(records)
 
 
 def test_acceptors_do_not_send_a_wide_registration_back():

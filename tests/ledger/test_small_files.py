@@ -28,7 +28,7 @@ async def test_small_files_travel_together_and_only_sound_ones_arrive(tmp_path, 
         closing(FileFolder(tmp_path / "theirs")) as theirs,
         closing(FileFolder(tmp_path / "ours")) as ours,
     ):
-        holder, asker, _ = configure(tmp_path, 3, "paxos", ports)
+        holder, asker, _ = configure(tmp_path, 3, ports)
         contents = [b"", bytes(SMALL_BYTES + 1), *(b"%d" % n for n in range(100))]
         sound, damaged = [await theirs.put(content) for content in contents], await theirs.put(b"damaged")
         assert await theirs.secure([*sound, damaged]) == []

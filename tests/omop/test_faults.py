@@ -3,7 +3,6 @@
 import shutil
 import signal
 
-import pytest
 import tomli_w
 
 from fedeffect.client import Client
@@ -11,7 +10,6 @@ from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.omop import hospitals
 
 
-@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not installed")
 def test_it_publishes_what_an_undisturbed_network_does(tmp_path):
     """A digest is owed only if no site misses a round. So the paused site has most of the patients, and no
     round can close until it is resumed, once the others are back."""

@@ -44,8 +44,7 @@ def written(folder, document):
 def test_a_study_runs_to_an_audited_estimate_with_one_digest(world, network, tmp_path):
     sites, effects = world
     study, bundle = written(tmp_path, hospitals.STUDY), tmp_path / "bundle"
-    replicas = 3 if shutil.which("etcd") else 1
-    result = fedeffect_json("run", study, "--sites", sites, "--replicas", replicas, "--bundle", bundle)
+    result = fedeffect_json("run", study, "--sites", sites, "--replicas", 3, "--bundle", bundle)
     assert result["effect"]["low"] < np.mean(effects) < result["effect"]["high"] < 0.125  # crude: 0.16
     assert result["rows"] == pytest.approx(len(effects), abs=40)
     assert result["digest"] in fedeffect("audit", bundle).stdout

@@ -21,8 +21,7 @@ from fedeffect.identity.home import Home
 from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
 from tests.end_to_end.network import COMMAND, fedeffect
-from tests.ledger.links import BEHIND, FRONT, Link, leader_among, relayed
-from tests.machine import needs_etcd
+from tests.ledger.links import BEHIND, FRONT, Link, relayed
 from tests.promises.as_if_large import ARRIVALS
 from tests.promises.scripted import absent, longest_pause_s, recorded, until
 from tests.wire.tinyproxy import needs_tinyproxy, tinyproxy
@@ -60,7 +59,7 @@ def in_front_of(nodes):
         with (node.home / "coordinator.toml").open("a") as settings:
             settings.write(f'listen = "{BEHIND}"\n')
     replicas = Home(nodes[0].home).network().coordinators
-    private = [(each.name, port) for each in replicas for port in (each.peer_port, each.arbiter_port)]
+    private = [(each.name, each.peer_port) for each in replicas]
     public = [(each.name, each.port) for each in replicas]
     return relayed(lambda: {node.name: node.pid for node in nodes[:3]}, private, public)
 
@@ -96,8 +95,8 @@ async def test_sites_that_seldom_ping_leave_a_narrow_link_and_are_not_marked_abs
     assert (late_polls, absent(record)) == ([], set())
 
 
-async def under_bad_links(tmp_path, **options):
-    """Each fault strikes another coordinator, or else etcd's leader."""
+async def under_bad_links(tmp_path):
+    """Each fault strikes another coordinator."""
     made = []
 
     async def prepare(nodes):
@@ -107,18 +106,15 @@ async def under_bad_links(tmp_path, **options):
         (links,) = made
         for node, link in zip(nodes[:3], (None, Link(0.02, loss=0.1), Link(is_cut=True)), strict=True):
             await asyncio.sleep(4)
-            struck = node.name
-            if options.get("arbiter") == "etcd":
-                struck = await leader_among({each.name: each.pid for each in nodes[:3]})
             if link:
-                links.faulty[struck] = link
+                links.faulty[node.name] = link
             else:
-                await links.slow_down(struck, 0.45)
+                await links.slow_down(node.name, 0.45)
             await asyncio.sleep(10)
             links.faulty.clear()
 
     async with AsyncExitStack() as stack:
-        return await recorded(tmp_path, strike, prepare=prepare, **options)
+        return await recorded(tmp_path, strike, prepare=prepare)
 
 
 @pytest.mark.timed
@@ -126,13 +122,6 @@ async def test_one_coordinators_bad_link_pauses_no_write_for_long_and_loses_no_s
     record = await under_bad_links(tmp_path)
     assert longest_pause_s(record) < 2
     assert not absent(record)
-
-
-@needs_etcd
-@pytest.mark.timed
-async def test_a_bad_link_to_etcds_leader_loses_no_site(tmp_path):
-    """How long writes then pause is a matter of chance (H15), so it is printed, and not asserted."""
-    assert not absent(await under_bad_links(tmp_path, arbiter="etcd"))
 
 
 async def test_a_lost_machine_is_replaced_by_one_command_on_each_side_though_the_network_has_stopped(

@@ -2,9 +2,6 @@
 
 from benchmarks.promises import estimates, nemesis, run, verdict
 from benchmarks.promises.record import Record, read_lines
-from tests.machine import needs_etcd
-
-pytestmark = needs_etcd
 
 FAULTS = ("pause", "kill", "old-disk", "empty-disk", "shrink")
 

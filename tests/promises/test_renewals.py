@@ -10,10 +10,7 @@ from fedeffect.identity.home import Home
 from fedeffect.identity.pki import DAY_S
 from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
-from tests.machine import needs_etcd
 from tests.promises.scripted import longest_pause_s, recorded
-
-pytestmark = needs_etcd
 
 LIFETIME_S = 75
 

@@ -1,6 +1,7 @@
 """The scenarios, and the share of the schedules that each gets."""
 
 from tests.simulation import (
+    ballot_scenario,
     decision_scenario,
     farewell_scenario,
     growth_scenario,
@@ -18,6 +19,7 @@ SCENARIOS = {
     "storm": (ledger_scenarios.storm, (3, 3, 3, 5)),
     "nuisance": (ledger_scenarios.nuisance, (3, 3, 5)),
     "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
+    "ballots": (ballot_scenario.ballots, (1, 3, 3, 3, 5)),
     "farewells": (farewell_scenario.farewells, (3, 3, 5)),
     "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),

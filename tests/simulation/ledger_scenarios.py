@@ -153,7 +153,7 @@ async def lost_race(world):
     else:
         network.refused.update((other.name, loner.name) for other in rest)
         network.held.update({("Greet", loner.name, other.name): 3 for other in rest})
-    rest[0].run.arbiter_killed.set()
+    rest[0].run.leave_epoch()
     await asyncio.sleep(random.uniform(1.5, 3))
     await eventually(world, rest[1], contend, 10)
     await asyncio.sleep(random.uniform(0, 1))
@@ -230,13 +230,10 @@ async def sick(world):
     await eventually(world, world.pick(), clients.create, 5)
     machines = random.sample(list(world.machines.values()), len(world.machines))
     healthy, ailing = machines[: world.majority], machines[world.majority :]
-    illness = random.choice(["broken arbiter", "vanished folder", "full disk"])
+    illness = random.choice(["vanished folder", "full disk"])
     world.tally[illness] += 1
     for machine in ailing:
-        if illness == "broken arbiter":
-            machine.arbiter_broken = True
-            machine.run.arbiter_killed.set()
-        elif illness == "vanished folder":
+        if illness == "vanished folder":
             machine.vanish()
         else:
             machine.full = True

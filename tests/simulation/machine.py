@@ -8,15 +8,12 @@ import copy
 import errno
 import hashlib
 import sqlite3
-from collections import defaultdict
 from contextlib import closing, suppress
 from types import SimpleNamespace
 
 from fedeffect.ledger import DiskFull, Unavailable
-from fedeffect.ledger.arbiter import SoleArbiter
 from fedeffect.ledger.doubts import Doubts
 from fedeffect.ledger.mesh import Mesh
-from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import SCHEMA, Queries
 from fedeffect.ledger.store import Origin, Store
@@ -39,7 +36,7 @@ class Machine:
         self.images, self.set_aside = [self.image()], []
         self.rolled_back, self.rotted = False, set()
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
-        self.arbiter_broken = self.hung = False
+        self.hung = False
         self.wanted, self.veterans, self.leaving = (), (), ()
         self.listed_in = ""
         self.failing_syncs, self.doubted = set(), Folder()
@@ -118,7 +115,7 @@ class Run:
         self.db = machine.db
         store = Store(machine.db, machine.db, mesh.token())
         store.network = "ours"
-        self.ledger = Replica(mesh, store, self, self.files, Mortal(self.world.arbiter(self), self))
+        self.ledger = Replica(mesh, store, self, self.files)
         self.ledger.want(mesh.wanted, leaving=machine.leaving, listed_in=machine.listed_in)
         mesh.tasks.spawn(self.ledger.start())
         self.world.on_boot(self)
@@ -126,6 +123,11 @@ class Run:
     def stop(self):
         self.stopped = True
         self.mesh.tasks.cancel()
+
+    def leave_epoch(self):
+        """Forces a new epoch in which this replica is still trusted, as a proposal that failed does."""
+        if part := self.ledger.membership._part:
+            part.cancel()
 
     async def delay(self, seconds):
         await asyncio.sleep(seconds)
@@ -325,64 +327,3 @@ class Files:
 class SimulatedPath:
     def __init__(self, name, content):
         self.name, self.read_bytes = name, lambda: content
-
-
-class IdealEtcd:
-    """What etcd's documentation promises: one value for a key, while most of its members are running."""
-
-    def __init__(self, run, clusters):
-        self._run, self._clusters = run, clusters
-
-    async def run(self, term, working):
-        members = self._clusters[term.nonce]["members"]
-        await self._run.delay(self._run.world.random.uniform(0.05, 0.5))
-        members[self._run.name] = self._run
-        working()
-        try:
-            await asyncio.Future()
-        finally:
-            del members[self._run.name]
-
-    async def decide(self, term, record):
-        cluster, network = self._clusters[term.nonce], self._run.world.network
-        await self._run.delay(network.latency() * 2)
-        reached = [name for name in cluster["members"] if network.connected(self._run.name, name)]
-        if 2 * len(reached) <= len(term.members):
-            raise Unavailable("etcd has no leader")
-        winner = cluster["values"].setdefault(record.key, record)
-        await self._run.delay(network.latency() * 2)
-        return winner
-
-
-class Mortal:
-    """An arbiter that can be killed while its replica lives, which makes the replica leave its epoch."""
-
-    def __init__(self, arbiter, run):
-        self._arbiter, self._run, self.decide = arbiter, run, arbiter.decide
-        run.arbiter_killed = asyncio.Event()
-
-    async def rehearse(self):
-        if self._run.machine.arbiter_broken:
-            raise Unavailable("the arbiter cannot start")
-
-    async def reach(self, epoch):
-        await self._run.delay(self._run.world.network.latency() * 2)
-
-    async def run(self, term, working):
-        await self.rehearse()
-        running = asyncio.create_task(self._arbiter.run(term, working))
-        try:
-            self._run.arbiter_killed.clear()
-            await self._run.arbiter_killed.wait()
-        finally:
-            running.cancel()
-        raise Unavailable("the arbiter exited")
-
-
-def arbiters(kind):
-    clusters = defaultdict(lambda: {"members": {}, "values": {}})
-    return {
-        "sole": lambda run: SoleArbiter(),
-        "paxos": lambda run: PaxosArbiter(run.mesh),
-        "etcd": lambda run: IdealEtcd(run, clusters),
-    }[kind]

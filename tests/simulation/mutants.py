@@ -1,7 +1,9 @@
 """Each mutant takes one protection out of the production code, and names the checker that must notice."""
 
 import asyncio
+import inspect
 import json
+import textwrap
 from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from unittest.mock import patch
@@ -13,11 +15,10 @@ from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.services.decisions import DecisionService
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.ledger import epoch
-from fedeffect.ledger.arbiter import Supervisor
 from fedeffect.ledger.catch_up import CatchUp
 from fedeffect.ledger.copies import Copies
 from fedeffect.ledger.doubts import Doubts
-from fedeffect.ledger.paxos import PaxosArbiter
+from fedeffect.ledger.paxos import Paxos
 from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.store import Store
@@ -45,15 +46,24 @@ class Mutant:
             yield
 
 
+def rewritten(owner, name, old, new):
+    """A change that replaces some words in a method's source."""
+    method, scope = getattr(owner, name), {}
+    source = textwrap.dedent(inspect.getsource(method))
+    assert source.count(old) == 1
+    exec(source.replace(old, new), method.__globals__, scope)
+    return owner, name, scope[name]
+
+
+def ballot_mutant(*change):
+    return Mutant("ballots", "one choice", [rewritten(*change)])
+
+
 async def nothing(*_):
     pass
 
 
-async def always(*_):
-    return True
-
-
-async def own_proposal(_, term, record):
+async def own_proposal(_, record):
     return record
 
 
@@ -182,7 +192,25 @@ MUTANTS = {
     ),
     "read-without-a-majority": Mutant("storm", "fresh", [(Term, "_settle", no_reads_of_peers)]),
     "loser-told-it-won": Mutant("storm", "one value", [(Replica, "_create", own_value)]),
-    "no-arbiter": Mutant("storm", "no crash", [(PaxosArbiter, "decide", own_proposal)]),
+    "promise-broken": ballot_mutant(
+        Paxos, "vote", "if request.ballot", "if request.record or request.ballot"
+    ),
+    "accept-promises-nothing": ballot_mutant(Paxos, "vote", "Vote(request.ballot,", "Vote(vote.promised,"),
+    "prepare-erases-the-vote": ballot_mutant(Paxos, "vote", "replace(vote, promised=", "Vote(promised="),
+    "stored-record-unsaid": ballot_mutant(Paxos, "vote", "self._term.held(request.key)", "None"),
+    "vote-forgotten-early": ballot_mutant(
+        Term, "accept", "self._unwritten += records", "self._unwritten += records; self.paxos.forget(records)"
+    ),
+    "ballots-shared": ballot_mutant(Paxos, "decide", "mesh.token()", "''"),
+    "one-promise-will-do": ballot_mutant(Paxos, "decide", "all(vote.promised", "any(vote.promised"),
+    "one-acceptance-will-do": ballot_mutant(Paxos, "decide", "all(vote.accepted", "any(vote.accepted"),
+    "accepted-value-ignored": ballot_mutant(
+        Paxos, "decide", "accepted).record or record", "accepted) and record"
+    ),
+    "earliest-value-adopted": ballot_mutant(
+        Paxos, "decide", "vote: vote.accepted)", "vote: (bool(vote.record), -vote.accepted[0]))"
+    ),
+    "no-arbiter": Mutant("storm", "no crash", [(Paxos, "decide", own_proposal)]),
     "trust-any-majority": Mutant(
         "lost-race",
         "caught up",
@@ -194,7 +222,6 @@ MUTANTS = {
     "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", older_stores_too)]),
     "trust-any-timeline": Mutant("restores", "caught up", [(epoch, "_on_the_agreed_timeline", any_timeline)]),
     "no-file-catch-up": Mutant("storm", "caught up", [(CatchUp, "_copy_files", nothing)]),
-    "no-rehearsal": Mutant("sick", "no stall", [(Supervisor, "_rehearses", always)]),
     "vanishing-unnoticed": Mutant("sick", "honest", [(Run, "examine", nothing)]),
     "wait-for-every-member": Mutant("nuisance", "progress", [(Term, "quorum", wait_for_all)]),
 }

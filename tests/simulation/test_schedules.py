@@ -42,6 +42,11 @@ def test_the_promises_hold_when_sums_are_sealed_and_keys_are_lost(scenario, seed
     assert run_schedule(scenario, seed)["virtual ms"] > 0
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_racing_ballots_choose_one_value(seed):
+    assert run_schedule("ballots", seed)["virtual ms"] > 0
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_the_promises_hold_when_studies_are_planned_again_for_late_sites(seed):
     assert run_schedule("revised", seed)["virtual ms"] > 0

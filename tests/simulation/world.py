@@ -7,7 +7,7 @@ from itertools import permutations
 from random import Random
 
 from tests.simulation.loop import VirtualLoop, now
-from tests.simulation.machine import Machine, arbiters
+from tests.simulation.machine import Machine
 from tests.simulation.network import Network
 
 
@@ -23,7 +23,6 @@ class World:
         size = self.random.choice(sizes)
         self.majority = size // 2 + 1
         self.spare_disks = size - self.majority
-        self.arbiter = arbiters(self.random.choice(["etcd", "paxos"]) if size > 1 else "sole")
         self.network = Network(self)
         self.machines = {}
         self.machines = {name: Machine(self, name) for name in "abcde"[:size]}
@@ -81,8 +80,7 @@ class Nemesis:
         "fill",
         "rot",
         "ambush",
-        "kill_arbiter",
-        "break_arbiter",
+        "leave_epoch",
         "vanish",
     )
 
@@ -141,15 +139,9 @@ class Nemesis:
             delay_s = self.random.choice([0, 1e-4, self.world.network.mean_s])
             asyncio.get_running_loop().call_later(delay_s, lambda: self.active and strike(run.machine))
 
-    def kill_arbiter(self, machine):
+    def leave_epoch(self, machine):
         if machine.run and len(self.world.machines) > 1:
-            machine.run.arbiter_killed.set()
-
-    def break_arbiter(self, machine):
-        if len(self.world.machines) > 1:
-            machine.arbiter_broken = True
-            self.kill_arbiter(machine)
-            self._later(lambda: setattr(machine, "arbiter_broken", False))
+            machine.run.leave_epoch()
 
     def vanish(self, machine):
         def restart():

@@ -100,7 +100,7 @@ async def reading(nodes: Nodes, readers: int, past: list[str]) -> AsyncIterator[
 async def strike(nodes: Nodes, dialler: Dialler, studies: int, fault: str, past: list[str]) -> None:
     """With six studies in flight, the victim almost surely drives one, and serves a third of the callers.
 
-    A pause strikes each coordinator in turn, so one of them is etcd's leader.
+    A pause strikes each coordinator in turn.
     """
 
     async def batch() -> float:

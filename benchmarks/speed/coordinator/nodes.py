@@ -107,14 +107,14 @@ class Nodes:
             os.sched_setaffinity(process.pid, {self.cores[place]})
 
     def signal(self, process: multiprocessing.Process, number: int) -> None:
-        """To its etcd too, as when the whole machine is struck."""
+        """To its workers too, as when the whole machine is struck."""
         children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
         for pid in (process.pid, *map(int, children)):
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
 
     def cpu_s(self) -> float:
-        """What the coordinators' own processes have used, without their etcd."""
+        """What the coordinators' own processes have used, without their workers."""
         stats = (Path(f"/proc/{process.pid}/stat").read_text().split() for process in self.coordinators)
         return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
@@ -127,7 +127,7 @@ def memory_mib(pid: int, kind: str = "VmRSS") -> int:
 
 
 def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
-    addresses = [Replica(f"c{n}", LOOPBACK, *(ports.claim(0) for _ in range(3))) for n in range(replicas)]
+    addresses = [Replica(f"c{n}", LOOPBACK, ports.claim(), ports.claim()) for n in range(replicas)]
     authority = Authority.create(folder / "authority", Network("bench", tuple(addresses)))
     homes = [authority.enrol(folder / r.name, Identity("coordinator", r.name)).path for r in addresses]
     return Nodes(authority.enrol(folder / "ann", Identity("analyst", "ann")), homes)

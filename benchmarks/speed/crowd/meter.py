@@ -73,7 +73,7 @@ class CoordinatorMeter:
         used["workers"] = sum(node.cpu_times()[2:4])  # those that have ended
         for child in node.children(recursive=True):
             with suppress(psutil.NoSuchProcess):
-                used["etcd" if child.name() == "etcd" else "workers"] += _used_s(child)
+                used["workers"] += _used_s(child)
         return dict(used)
 
     def _megabytes(self) -> Amounts:

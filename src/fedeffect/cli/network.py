@@ -43,9 +43,9 @@ def _replica(text: str) -> Replica:
         port = parts.port or Replica("", "").port
     except ValueError:
         host = None
-    if not host or port > 65_533:
+    if not host or port > 65_534:
         raise click.BadParameter(f"{text!r} is not NAME=HOST or NAME=HOST:PORT.")
-    return Replica(Identity("coordinator", name).name, host, port, port + 1, port + 2)
+    return Replica(Identity("coordinator", name).name, host, port, port + 1)
 
 
 @click.group()

@@ -12,7 +12,6 @@ Positive = Annotated[int, Meta(ge=1)]
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     listen: str | None = None
     """The address to bind, where that is not the host that others dial."""
-    arbiter: Literal["etcd", "paxos"] = "paxos"
     workers: Positive | None = None
     """Processes for the planner and the combiner. Unless given, one fewer than the cores, up to 7."""
     running_studies: Positive | None = None
@@ -21,6 +20,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """How long after submission a published study stays open to late sites."""
     tidy_every_s: Annotated[float, Meta(ge=1)] = 120.0
     log_level: Literal["debug", "info", "warning", "error"] = "info"
+    arbiter: Literal["etcd", "paxos"] | None = None
+    """Ignored. Files from 0.6.0 and before may have it."""
 
 
 def read_settings(home: Home) -> Settings:

@@ -17,13 +17,17 @@ class HomeError(ValueError):
 
 
 class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A coordinator. Everybody dials `port`; the other two carry the ledger, between coordinators."""
+    """A coordinator. Everybody dials `port`; `peer_port` carries the ledger, between coordinators."""
 
     name: str
     host: str
     port: int = 7443
     peer_port: int = 7444
-    arbiter_port: int = 7445
+    arbiter_port: int | msgspec.UnsetType = msgspec.UNSET
+    """Lists from 0.6.0 and before have it. It is dropped as they are read."""
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "arbiter_port", msgspec.UNSET)
 
     @property
     def url(self) -> str:
@@ -33,7 +37,7 @@ class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def sockets(self) -> set[tuple[str, int]]:
-        return {(self.host, port) for port in (self.port, self.peer_port, self.arbiter_port)}
+        return {(self.host, self.port), (self.host, self.peer_port)}
 
 
 class Network(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -159,7 +159,7 @@ def member_certificate(
 ) -> str:
     """Sign a request. Only its key, role and name are taken from it, never its extensions.
 
-    A coordinator's certificate also names its `host`, which etcd checks. Unless its generation rises, it
+    A coordinator's certificate also names its `host`, which its peers check. Unless its generation rises, it
     keeps the time of enrolment that the request states, so a removed one does not pass for a newcomer.
     """
     request, now = _load_request(request_pem), time.time()

@@ -3,7 +3,6 @@
 from fedeffect.ledger.backup import back_up, restore
 from fedeffect.ledger.config import Credentials, LedgerConfig, Peer
 from fedeffect.ledger.errors import DiskFull, HistoryChanged, LedgerError, MissingFile, Unavailable
-from fedeffect.ledger.etcd_process import checked_etcd, find_etcd
 from fedeffect.ledger.folder import initialise
 from fedeffect.ledger.interface import Ledger, ReplicaStatus, View
 from fedeffect.ledger.node import LedgerNode, open_ledger
@@ -26,8 +25,6 @@ __all__ = [
     "Unavailable",
     "View",
     "back_up",
-    "checked_etcd",
-    "find_etcd",
     "initialise",
     "open_ledger",
     "restore",

@@ -1,18 +1,16 @@
 """Where a replica keeps its state, and how it reaches the others."""
 
 from pathlib import Path
-from typing import Literal
 
 from msgspec import Struct
 
 
 class Peer(Struct, frozen=True, forbid_unknown_fields=True):
-    """One replica's address: `port` for the ledger, `arbiter_port` for its etcd."""
+    """One replica's address."""
 
     name: str
     host: str
     port: int
-    arbiter_port: int
     generation: int = 0
     signed_until: int = 0
     """Its certificate must be later than these: see `Credential.is_later`."""
@@ -45,7 +43,6 @@ class LedgerConfig(Struct, frozen=True, kw_only=True):
     veterans: tuple[str, ...] = ()
     """Peers that are known to have voted, whatever this replica's disk says."""
     credentials: Credentials | None = None
-    arbiter: Literal["etcd", "paxos"] = "paxos"
     listen_host: str | None = None
     """The address to bind, where that is not the host that the others dial."""
 

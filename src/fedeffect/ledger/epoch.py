@@ -26,10 +26,6 @@ class Epoch(Struct, frozen=True):
     voters: tuple[str, ...] = ()
     """The replicas that vote, whether or not they are members. A proposal leaves it empty unless it changes
     them."""
-    certificates: dict[str, bytes] = {}
-    """Each member's. An arbiter that has a port of its own admits only the voters'."""
-    round_trip_s: float = 0.0
-    """An arbiter that holds elections times them for this, so that all its members do so alike."""
 
     @property
     def majority(self) -> int:
@@ -111,13 +107,8 @@ class Heartbeat(Struct, frozen=True):
     position: int
     wanted: tuple[str, ...]
     """The replicas that it has been told should vote."""
-    certificate: bytes = b""
     hung: bool = False
     """Its disk has not answered for a while."""
-    round_trips_s: dict[str, float] = {}
-    """To each replica that it hears: the least of the last few, since a busy machine only adds to them."""
-    untried: bool = False
-    """It is a learner in `epoch`, and its arbiter has not yet reached the voters'."""
 
     def caught_up_in(self, epoch: Epoch) -> bool:
         return self.able and self.epoch == epoch and self.standing.installed == epoch.number
@@ -319,14 +310,11 @@ def overrules(epoch: Epoch, name: str, standings: Mapping[str, Standing], wanted
 def next_voters(epoch: Epoch, heartbeats: Mapping[str, Heartbeat]) -> tuple[str, ...]:
     """One step towards the voters that all who are working want, or nothing if no step is due.
 
-    Newcomers come first, and only once all of them have caught up and have reached the voters' arbiters. Of
-    those who leave, the absent go first.
+    Newcomers come first, and only once all of them have caught up. Of those who leave, the absent go first.
     """
     ready = {name for name, heartbeat in heartbeats.items() if heartbeat.caught_up_in(epoch)}
     voters, wishes = set(epoch.voters), {heartbeats[name].wanted for name in ready if name in epoch.voters}
     if len(wishes) != 1 or (wanted := set(min(wishes))) == voters or not wanted - voters <= ready:
-        return ()
-    if any(heartbeats[name].untried for name in wanted - voters):
         return ()
     following = voters ^ {min(wanted - voters or voters - wanted, key=lambda name: (name in ready, name))}
     has_majorities = all(len(each & ready) >= majority(len(each)) for each in (voters, following))

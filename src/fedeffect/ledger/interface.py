@@ -31,7 +31,7 @@ class ReplicaStatus:
     network: str = ""
     """The name under which its ledger was first started. Empty on a blank disk."""
     fault: str | None = None
-    """What is wrong with its disk or its arbiter. It may be serving, but could not stand in for another."""
+    """What is wrong with its disk. It may be serving, but could not stand in for another."""
 
 
 class View(Protocol):

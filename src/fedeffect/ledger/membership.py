@@ -4,12 +4,10 @@ The times here are judgements, which trade a short outage against needless epoch
 """
 
 import asyncio
-from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
-from fedeffect.ledger import elections
 from fedeffect.ledger import epoch as rules
 from fedeffect.ledger.epoch import Epoch, Farewell, Heartbeat, Standing
 from fedeffect.ledger.errors import Unavailable
@@ -23,9 +21,6 @@ BEAT_S = 0.1
 """The time between heartbeats."""
 SILENCE_S = 1.0
 """A replica that takes longer than this to answer a heartbeat counts as down."""
-TRIPS_KEPT, FEWEST_TRIPS = 20, 5
-"""A link is timed by the least of its latest round trips. The first follow each other with no rest, and a few
-must have been made: a replica that is starting answers slowly, and would slow a whole epoch's elections."""
 TURN_S = 0.25
 """Replicas that want a new epoch take turns this far apart, so that they seldom compete."""
 READMIT_S = 3.0
@@ -82,7 +77,7 @@ class Membership:
         self._clock = asyncio.get_running_loop().time
         self.heard: dict[str, Heartbeat] = {}
         self.epoch: Epoch | None = None
-        self.able = self.hung = self.untried = False
+        self.able = self.hung = False
         self.held = False
         """It proposes no epoch while this is set."""
         self._started_at = self._clock()
@@ -91,9 +86,6 @@ class Membership:
         self._begun_at = 0.0
         self._part: asyncio.Task[None] | None = None
         self._admitted_at: dict[str, float] = {}
-        self._expected_by: dict[str, float] = {}
-        self._trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=TRIPS_KEPT))
-        mesh.is_remote = self._is_remote
         mesh.serve(Greet, self._greet)
         mesh.serve(Seal, self._seal)
         mesh.serve(Begin, self._begin)
@@ -115,20 +107,9 @@ class Membership:
 
     def heartbeat(self) -> Heartbeat:
         standing, position = self._store.standing(), self._store.rows.position()
-        busy, wanted = self._busy > 0, self._mesh.wanted
+        busy, heard, wanted = self._busy > 0, (*self.heard,), self._mesh.wanted
         return Heartbeat(
-            standing,
-            self.epoch,
-            self.able,
-            self.alive(),
-            busy,
-            (*self.heard,),
-            position,
-            wanted,
-            self._mesh.certificate,
-            self.hung,
-            {name: min(self._trips_s[name]) for name in self.heard if self._is_timed(name)},
-            self.untried,
+            standing, self.epoch, self.able, self.alive(), busy, heard, position, wanted, self.hung
         )
 
     def standings(self) -> dict[str, Standing]:
@@ -153,36 +134,22 @@ class Membership:
             await despite_shortages(lambda: self._keep_greeting(name))
         finally:
             self.heard.pop(name, None)
-            self._expected_by.pop(name, None)
 
     async def _keep_greeting(self, name: str) -> None:
         while True:
             asked_at = self._clock()
-            self._expected_by[name] = asked_at + 2 * self._mesh.round_trip_s[name] + BEAT_S
             try:
                 if name not in self.heard:  # the call that connects takes several round trips
                     await self._mesh.ask(name, Greet(), SILENCE_S)
                     asked_at = self._clock()
                 self.heard[name] = heartbeat = await self._mesh.ask(name, Greet(), SILENCE_S)
                 took_s = self._mesh.round_trip_s[name] = self._clock() - asked_at
-                self._trips_s[name].append(took_s)
                 self._mesh.due_at[name] = self._clock() + 1.5 * BEAT_S + 2 * took_s
                 if heartbeat.epoch:
                     await self._begin(Begin(heartbeat.epoch))
             except Unavailable:
                 self.heard.pop(name, None)
-            del self._expected_by[name]
-            if name not in self.heard or len(self._trips_s[name]) == TRIPS_KEPT:
-                await asyncio.sleep(BEAT_S)
-
-    def _is_timed(self, name: str) -> bool:
-        return len(self._trips_s[name]) >= FEWEST_TRIPS or sum(self._trips_s[name]) > SILENCE_S
-
-    def _is_remote(self) -> bool:
-        trips = {name: heartbeat.round_trips_s for name, heartbeat in self.heard.items()}
-        prompt = (name for name in self.heard if self._mesh.is_prompt(name, BEAT_S))
-        trips[self._mesh.name] = {name: self._mesh.round_trip_s[name] for name in prompt}
-        return elections.is_remote(self._mesh.name, trips, self._mesh.voters)
+            await asyncio.sleep(BEAT_S)
 
     # Proposing
 
@@ -212,21 +179,13 @@ class Membership:
                 heartbeats = {self._mesh.name: await self._greet(Greet()), **self.heard}
                 if not self._wants_epoch(heartbeats) or was != self._store.standing():
                     calm_at, was = self._clock(), self._store.standing()
-                elif self._clock() - calm_at >= self._turn(heartbeats) and not self._in_doubt():
+                elif self._clock() - calm_at >= self._turn(heartbeats):
                     try:
                         await self._propose(heartbeats)
                     finally:
                         await asyncio.sleep(TURN_S * self._mesh.random.uniform(1, 2))
                         calm_at = self._clock()
             await asyncio.sleep(BEAT_S)
-
-    def _in_doubt(self) -> bool:
-        """Whether a member's heartbeat is overdue. A new epoch then waits, since etcd takes seconds to start
-        beside a member that has hung. It also waits until every link is timed."""
-        if not all(map(self._is_timed, self.heard)):
-            return True
-        late = (name for name, at in self._expected_by.items() if at < self._clock())
-        return self.alive() and any(name in self.heard for name in late)
 
     def _turn(self, heartbeats: dict[str, Heartbeat]) -> float:
         """How long to wait before proposing. Another replica's proposal first gets a few round trips."""
@@ -242,13 +201,7 @@ class Membership:
         sealed = max(heartbeat.standing.sealed for heartbeat in heartbeats.values())
         number = rules.next_number(sealed, mesh.known.index(mesh.name), len(mesh.known))
         members = {name: heartbeats[name].standing.ticket for name in sorted(heartbeats)}
-        certificates = {name: heartbeats[name].certificate for name in members}
-        voters = self._next_voters(heartbeats)
-        trips = {name: heartbeats[name].round_trips_s for name in members}
-        trip_s = elections.round_trip_s(trips, voters or mesh.voters)
-        epoch = Epoch(
-            number, mesh.token(), members, voters=voters, certificates=certificates, round_trip_s=trip_s
-        )
+        epoch = Epoch(number, mesh.token(), members, voters=self._next_voters(heartbeats))
         seal = Seal(epoch, self.epoch.nonce if self.epoch and epoch.voters else None)
         self._busy += 1
         try:
@@ -352,7 +305,6 @@ class Membership:
         if self._part:
             self._part.cancel()
         self._latest, self.epoch, self.able, self._begun_at = epoch, epoch, True, self._clock()
-        self.untried = self._mesh.name not in epoch.voters
         self._part = self._mesh.tasks.spawn(self._take_part(epoch))
 
     async def _take_part(self, epoch: Epoch) -> None:

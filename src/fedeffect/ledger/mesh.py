@@ -33,13 +33,9 @@ class Mesh:
         self.leaving: tuple[str, ...] = ()
         """Those that are no longer wanted, and may still vote whatever the store says."""
         self._veterans, self._changed = {*veterans}, asyncio.Event()
-        self.certificate = b""
-        """The one that this replica's arbiter shows to the others'."""
         self.tasks = Tasks()
         self._handlers: dict[str, tuple[type[Request[Any]], Callable[[Any], Awaitable[Any]]]] = {}
         self.round_trip_s = defaultdict[str, float](float)
-        self.is_remote: Callable[[], bool] = bool
-        """Whether writes would be slow if this replica's arbiter led."""
         self.due_at = defaultdict[str, float](float)
         """When each other replica's next heartbeat should have come."""
 

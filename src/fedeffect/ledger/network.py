@@ -33,7 +33,7 @@ from fedeffect.wire.draining import draining_runner
 
 T = TypeVar("T")
 
-PROTOCOL = 5
+PROTOCOL = 6
 STREAM_BYTES = 4 << 20
 """A larger file is sent from the disk as a stream, and a smaller one from memory."""
 CONNECTIONS, STREAMS = 64, 16

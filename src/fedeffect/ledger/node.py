@@ -8,15 +8,12 @@ from random import SystemRandom
 
 from msgspec.structs import replace
 
-from fedeffect.ledger.arbiter import Arbiter, ChosenByEpoch, SoleArbiter
 from fedeffect.ledger.config import LedgerConfig, Peer
 from fedeffect.ledger.errors import LedgerError, Unavailable
-from fedeffect.ledger.etcd import EtcdArbiter
 from fedeffect.ledger.files import FileFolder
 from fedeffect.ledger.folder import FILES, locked, open_store
 from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.network import HttpTransport, dial, listen
-from fedeffect.ledger.paxos import PaxosArbiter
 from fedeffect.ledger.replica import RETRY_S, Replica
 from fedeffect.ledger.store import Origin, Store
 from fedeffect.ledger.volume import Volume
@@ -48,13 +45,6 @@ def _origin(store: Store, config: LedgerConfig) -> Origin:
     return origin
 
 
-def _arbiter(transport: HttpTransport, mesh: Mesh) -> Arbiter:
-    if transport.config.credentials is None:
-        return SoleArbiter()
-    paxos, is_etcd = PaxosArbiter(mesh), transport.config.arbiter == "etcd"
-    return ChosenByEpoch(EtcdArbiter(lambda: transport.config, mesh) if is_etcd else paxos, paxos)
-
-
 class LedgerNode(Replica):
     """A replica with real sockets, which can be told of new peers and addresses as it runs."""
 
@@ -65,7 +55,7 @@ class LedgerNode(Replica):
         store.network = config.network
         mesh = Mesh(config.name, config.wanted, transport, SystemRandom(), config.veterans)
         stack.push_async_callback(mesh.tasks.close)
-        super().__init__(mesh, store, disk, files, _arbiter(transport, mesh))
+        super().__init__(mesh, store, disk, files)
         self._stack, self._transport, self._files = stack, transport, files
         self._is_listening = False
         self.want(config.wanted, config.veterans, config.leaving, config.listed_in)
@@ -80,21 +70,18 @@ class LedgerNode(Replica):
         self._transport.redirect(config)
         self.want(config.wanted, config.veterans, config.leaving, config.listed_in)
 
-    def check_ports(self, own: Peer) -> None:
-        """Raises unless a replica that has been alone can take the ports that peers need."""
-        config = self._transport.config
-        ports = [own.port] * (not self._is_listening)
-        ports += [own.arbiter_port] * (config.arbiter == "etcd" and len(self.mesh.voters) == 1)
-        for port in ports:
-            host = config.listen_host or own.host
-            try:
-                socket.create_server(
-                    (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
-                ).close()
-            except OSError as error:
-                raise LedgerError(
-                    f"{own.name} cannot listen on {host}:{port}; free that port first"
-                ) from error
+    def check_port(self, own: Peer) -> None:
+        """Raises unless a replica that has been alone can take the port that peers need."""
+        if self._is_listening:
+            return
+        host = self._transport.config.listen_host or own.host
+        try:
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            socket.create_server((host, own.port), family=family).close()
+        except OSError as error:
+            raise LedgerError(
+                f"{own.name} cannot listen on {host}:{own.port}; free that port first"
+            ) from error
 
 
 @asynccontextmanager

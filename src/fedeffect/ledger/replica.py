@@ -11,14 +11,14 @@ from pathlib import Path
 from typing import TypeVar
 
 from fedeffect.ledger import epoch as rules
-from fedeffect.ledger.arbiter import Arbiter, Supervisor
 from fedeffect.ledger.catch_up import BucketHashes, CatchUp, Index
 from fedeffect.ledger.copies import Copies, Hold
 from fedeffect.ledger.epoch import Epoch, Heartbeat
 from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.interface import ReplicaStatus, View
-from fedeffect.ledger.membership import BEAT_S, STEP_S, Membership
+from fedeffect.ledger.membership import BEAT_S, Membership
 from fedeffect.ledger.mesh import Mesh
+from fedeffect.ledger.paxos import PaxosRequest, Vote
 from fedeffect.ledger.record import RELEASE, Record, check_digest, check_record
 from fedeffect.ledger.rows import StoreView
 from fedeffect.ledger.seams import Disk, Files
@@ -40,8 +40,7 @@ RETRY_S = 0.02
 EXAMINE_S, HUNG_S = 1.0, 3.0
 """How often the disk is examined, and how long that may take."""
 DECISIONS_AT_ONCE = 8
-"""The arbiter repeats a request that is late. With no limit, a thousand at once would all be late
-(journal/coordinator-speed.md)."""
+"""With no limit, a thousand at once would all be late (journal/coordinator-speed.md)."""
 DIFFERENT = "hold different histories; move away those that are wrong, and start their coordinators again"
 HUNG = "its disk does not answer"
 FOREIGN = "this data folder is another network's; move it away, and start the coordinator again"
@@ -50,18 +49,16 @@ FOREIGN = "this data folder is another network's; move it away, and start the co
 class Replica:
     """Implements `Ledger`, whose docstrings say what each method promises."""
 
-    def __init__(self, mesh: Mesh, store: Store, disk: Disk, files: Files, arbiter: Arbiter) -> None:
-        self.mesh, self.store, self._disk, self._arbiter = mesh, store, disk, arbiter
+    def __init__(self, mesh: Mesh, store: Store, disk: Disk, files: Files) -> None:
+        self.mesh, self.store, self._disk = mesh, store, disk
         self.want(mesh.wanted)
         self.membership = Membership(mesh, store, disk, self._serve)
         self.copies = Copies(mesh, files, store.rows, lambda: list(self.membership.heard))
         self._clock = asyncio.get_running_loop().time
-        self._supervisor = Supervisor(arbiter)
         self._deciding = asyncio.Semaphore(DECISIONS_AT_ONCE)
         self._sending_large = asyncio.Lock()
         self._disk_fault: str | None = None
         self._catch_up_fault: str | None = None
-        self._reach_fault: str | None = None
         self._rivals: list[str] = []
         self._shown = 0
         self.has_retracted = False
@@ -72,6 +69,7 @@ class Replica:
         mesh.serve(Index, lambda ask: disk(store.first_index, ask.nonce, ask.buckets))
         mesh.serve(Fetch, self._fetch)
         mesh.serve(Tail, self._tail)
+        mesh.serve(PaxosRequest, self._vote)
         mesh.serve(Put, lambda ask: self._current(ask.nonce).accept(ask.records))
         mesh.serve(Hold, lambda ask: self.copies.hold(self._current(ask.nonce), ask))
 
@@ -128,27 +126,14 @@ class Replica:
         self._look_for_rivals()
         if self.mesh.name not in epoch.voters:
             log.info("caught up in epoch %d, without a vote", epoch.number)
-            await self._reach_arbiters(epoch)
             await asyncio.Future()
         self._term = term = Term(epoch, self.mesh, self.store, self._disk, self._note_stored)
         self._news.set()
         log.info("caught up in epoch %d", epoch.number)
         try:
-            await self._supervisor.run(term)
+            await asyncio.Future()
         finally:
             term.end()
-
-    async def _reach_arbiters(self, epoch: Epoch) -> None:
-        """A voter whose arbiter is cut off could stop all writes, even the one that would remove it."""
-        while self.membership.untried:
-            try:
-                await self._arbiter.reach(epoch)
-                self.membership.untried, self._reach_fault = False, None
-            except Unavailable as error:
-                if str(error) != self._reach_fault:
-                    log.warning("it cannot vote yet: %s", error)
-                self._reach_fault = str(error)
-                await asyncio.sleep(STEP_S)
 
     async def _catch_up(self, epoch: Epoch) -> bool:
         """One attempt, given up as soon as a donor falls silent or a better one appears."""
@@ -200,6 +185,9 @@ class Replica:
 
     async def _tail(self, request: Tail) -> list[tuple[int, str]]:
         return self._current(request.nonce).tail(request.after)
+
+    async def _vote(self, request: PaxosRequest) -> Vote:
+        return self._current(request.nonce).paxos.vote(request)
 
     def _note_stored(self, records: list[Record]) -> None:
         if records:
@@ -277,7 +265,7 @@ class Replica:
         serving = self._serving()
         write_s = min(self._term.writes_s) if self._term else 0.0
         reason = None if serving else self._trouble()
-        fault = self._disk_fault or self._supervisor.fault
+        fault = self._disk_fault
         network = "".join(self.store.origin.timeline[:1])
         return ReplicaStatus(
             self.mesh.name, self.mesh.voters, serving, self.store.installed, reason, write_s, network, fault
@@ -303,8 +291,6 @@ class Replica:
             return f"its data folder and that of {', '.join(self._rivals)} {DIFFERENT}"
         if mesh.name not in mesh.wanted:
             return "it has been taken out of the network; stop it"
-        if mesh.name not in mesh.voters and self._reach_fault:
-            return f"it has caught up, but cannot vote yet: {self._reach_fault}"
         if mesh.name not in mesh.voters:
             return "it has caught up, and will vote once every new coordinator has"
         if len(standings.keys() & {*mesh.voters}) < mesh.majority:
@@ -357,7 +343,7 @@ class Replica:
             if proposal.needs():
                 await self._spread(proposal, term)
             async with self._deciding:
-                record = await self._arbiter.decide(term, proposal)
+                record = await term.paxos.decide(proposal)
         await term.put([record])
         return record
 

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from fedeffect.ledger.epoch import Epoch
 from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.mesh import CALL_S, Mesh
+from fedeffect.ledger.paxos import Paxos
 from fedeffect.ledger.record import Record
 from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.store import Store
@@ -63,7 +64,7 @@ class Term:
         self, epoch: Epoch, mesh: Mesh, store: Store, disk: Disk, stored: Callable[[list[Record]], None]
     ) -> None:
         self.epoch, self.nonce, self.mesh, self.store = epoch, epoch.nonce, mesh, store
-        self.members = epoch.voting
+        self.members, self.paxos = epoch.voting, Paxos(self)
         self._disk, self._stored = disk, stored
         self._waiting: dict[asyncio.Future[Any], None] = {}
         self._unwritten: list[Record] = []
@@ -144,6 +145,7 @@ class Term:
         began = clock()
         if new := await self._disk(self.store.put, self.nonce, records):
             self.writes_s.append(clock() - began)
+        self.paxos.forget(new)
         self._stored(new)
 
     def tail(self, after: int) -> list[tuple[int, str]]:

@@ -111,7 +111,7 @@ def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
         raise LayoutError(f"{home} is the home of a deployed network's member. Choose another folder.")
     else:
         names = [f"coordinator-{number + 1}" for number in range(replicas or 1)]
-        before = Network(NAME, tuple(Replica(name, LOOPBACK, 0, 0, 0) for name in names))
+        before = Network(NAME, tuple(Replica(name, LOOPBACK, 0, 0) for name in names))
     had = len(before.coordinators)
     if not before.is_local:
         raise LayoutError(f"{folder} is the authority of a deployed network. Choose another home.")
@@ -119,7 +119,7 @@ def _authority(home: Path, ports: Ports, replicas: int | None) -> Authority:
         raise LayoutError(f"The network in {home} has --replicas {had}. Keep that, or choose another home.")
 
     def claimed(old: Replica) -> Replica:
-        return Replica(old.name, LOOPBACK, *map(ports.claim, (old.port, old.peer_port, old.arbiter_port)))
+        return Replica(old.name, LOOPBACK, ports.claim(old.port), ports.claim(old.peer_port))
 
     leaving = [each for each in before.leaving if (_coordinators(home) / each.name / "keys").exists()]
     network = replace(

@@ -66,12 +66,7 @@ def _key(home: Home, network: Network) -> str:
 def _peer(network: Network, name: str) -> ledger.Peer:
     replica = network.coordinator(name)
     return ledger.Peer(
-        name,
-        replica.host,
-        replica.peer_port,
-        replica.arbiter_port,
-        network.joined(name),
-        network.signed_until(name),
+        name, replica.host, replica.peer_port, network.joined(name), network.signed_until(name)
     )
 
 
@@ -94,7 +89,6 @@ def ledger_config(home: Home, settings: Settings) -> ledger.LedgerConfig:
         credentials=ledger.Credentials(
             *(home.keys / name for name in ("certificate.pem", "key.pem", "coordinators.pem"))
         ),
-        arbiter=settings.arbiter,
         listen_host=settings.listen,
     )
 
@@ -233,9 +227,7 @@ class AddressBook:
         if len(staying & {*status.serving}) < majority(len(staying)):
             raise HomeError("most of those who would remain are not serving")
         if len(revised.coordinators) > 1 and status.name in revised.by_name:
-            await asyncio.to_thread(self._ledger.check_ports, _peer(revised, status.name))
-        if len(revised.coordinators) > 1 and self._settings.arbiter == "etcd":
-            await asyncio.to_thread(ledger.checked_etcd)
+            await asyncio.to_thread(self._ledger.check_port, _peer(revised, status.name))
 
     async def _is_running(self, name: str) -> bool:
         """Asks the coordinator afresh, since the operator's command may come a moment after it
