@@ -17,6 +17,7 @@ from fedeffect.ledger.membership import Membership
 from fedeffect.ledger.shortages import is_memory_shortage
 from fedeffect.wire import site_api
 from tests.coordinator.toy import ToyCompute
+from tests.simulation.loop import now
 
 SITES = {"s1": {"rows": 100}, "s2": {"rows": 100}}
 LENIENT = {"min_patient_share": 0.3, "wait_s": 0}
@@ -34,6 +35,8 @@ def test_a_coordinator_without_workers_is_named_and_the_others_do_its_work(simul
     async def _(net):
         await net.start(SITES)
         victim, other, _ = net.world.machines.values()
+        for machine in net.world.machines.values():  # or a skewed clock would be named too
+            machine.run.coordinator.gossip.health_monitor._calendar = lambda: 1e9 + now()
         victim.run.compute.fault = "it cannot start a worker process"
         victim.run.compute.next = victim.run.compute.combine = failing(Unavailable("no worker"))
         for key in "abcdef":

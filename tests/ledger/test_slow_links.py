@@ -17,6 +17,7 @@ from fedeffect.ledger.replica import Replica
 from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.term import Term, fetch
 from tests.simulation.loop import VirtualLoop, now
+from tests.simulation.machine import Run
 from tests.simulation.test_resizing import THREE, serving
 from tests.simulation.world import simulate
 
@@ -75,10 +76,25 @@ def decide_by_paxos(link, records, seed=0):
     return virtually(work)
 
 
-def test_wide_registrations_are_not_sent_again_while_they_travel():
-    link, records = Link(), [Record(f"site/{n}", REGISTRATION) for n in range(3)]
-    assert decide_by_paxos(link, records)[0] == records
-    assert link.bytes // len(REGISTRATION) == 2 * len(records)
+def test_wide_registrations_are_not_sent_again_while_they_travel(monkeypatch):
+    link, proposed, call = Link(), [], Run.call
+
+    async def over_the_link(run, peer, request):
+        if run.name == "a":
+            if isinstance(request, PaxosRequest) and request.record:
+                proposed.append((request.key, peer))
+            await link.carry(len(msgpack.encode(request)))
+        return await call(run, peer, request)
+
+    async def scenario(world):
+        await serving(world, THREE)
+        monkeypatch.setattr(Run, "call", over_the_link)
+        ledger = world.machines["a"].run.ledger
+        found = await asyncio.gather(*(ledger.create(f"site/{n}", REGISTRATION) for n in range(3)))
+        assert found == [REGISTRATION] * 3
+
+    simulate(scenario, 0, sizes=(3,))
+    assert sorted(proposed) == [(f"site/{n}", peer) for n in range(3) for peer in "bc"]
 
 
 def test_acceptors_do_not_send_a_wide_registration_back():

@@ -21,6 +21,7 @@ SCENARIOS = {
     "lost-race": (ledger_scenarios.lost_race, (3, 3, 5)),
     "ballots": (ballot_scenario.ballots, (1, 3, 3, 3, 5)),
     "farewells": (farewell_scenario.farewells, (3, 3, 5)),
+    "stale-farewell": (farewell_scenario.stale_farewell, (3, 3, 5)),
     "sick": (ledger_scenarios.sick, (3, 3, 5)),
     "restores": (restore_scenario.restores, (3, 3, 5)),
     "resize": (resize_scenario.resize, (5,)),

@@ -46,3 +46,30 @@ async def farewells(world):
     cut_off(world)
     for machine in machines:
         await eventually(world, machine, clients.audit, 15)
+
+
+async def stale_farewell(world):
+    """A replica's disk goes back to an orderly stop, beside those who missed what it wrote since.
+
+    Random faults line this up in under one schedule of a hundred, so only the cast is left to the seed.
+    """
+    clients = Clients(world)
+    leaver, *rest = world.random.sample(list(world.machines.values()), len(world.machines))
+    behind, ahead = rest[: world.spare_disks], rest[world.spare_disks :]
+    world.boot_all()
+    await world.all_serving(5)
+    await stop_in_order(leaver)
+    snapshot = leaver.image()
+    leaver.boot()
+    await world.all_serving(10)
+    cut_off(world, *(machine.name for machine in behind))
+    await eventually(world, leaver, clients.create, 5)
+    for machine in (leaver, *ahead):
+        machine.crash()
+    leaver.load(snapshot)
+    leaver.boot()
+    cut_off(world)
+    await asyncio.sleep(5)
+    world.boot_all()
+    for machine in world.machines.values():
+        await eventually(world, machine, clients.audit, 15)

@@ -217,7 +217,7 @@ MUTANTS = {
         [(epoch, "_credible", any_majority), (epoch, "_is_vouched_for", lambda *_: True)],
     ),
     "farewell-kept-for-good": Mutant(
-        "farewells", "caught up", [(epoch.Farewell, "after", lambda kept, _: kept)]
+        "stale-farewell", "caught up", [(epoch.Farewell, "after", lambda kept, _: kept)]
     ),
     "merge-older-stores": Mutant("lost-race", "caught up", [(epoch, "sources_among", older_stores_too)]),
     "trust-any-timeline": Mutant("restores", "caught up", [(epoch, "_on_the_agreed_timeline", any_timeline)]),

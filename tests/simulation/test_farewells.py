@@ -108,3 +108,25 @@ def test_a_second_orderly_stop_may_come_at_any_moment_of_the_start():
             await eventually(world, b, clients.create, 10)
 
     simulate(scenario, 0, sizes=(3,))
+
+
+def test_an_orderly_stop_waits_for_a_keeper_that_is_still_installing_the_epoch():
+    async def scenario(world):
+        clients, a, b, c = await begin(world)
+        c.crash()
+        await stop_in_order(b)
+        a.disk_s = 0.3
+        b.boot()
+        while not b.run.ledger.store.trusted:
+            await asyncio.sleep(0.001)
+        assert a.run.ledger.store.installed < b.run.ledger.store.installed
+        await stop_in_order(b)
+        b.boot()
+        await eventually(world, b, clients.create, 10)
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_farewell_does_not_vouch_twice(seed):
+    assert run_schedule("stale-farewell", seed)["virtual ms"] > 0

@@ -64,7 +64,7 @@ def network() -> None:
     multiple=True,
     required=True,
     metavar="NAME=HOST[:PORT]",
-    help="Give three or five. Members dial PORT (7443); coordinators also use the next two among themselves.",
+    help="Give three or five. Members dial PORT (7443); coordinators also use the next among themselves.",
 )
 def create(name: str, authority: Path, coordinators: Sequence[str]) -> None:
     """Create the certificate authority of a new network called NAME."""

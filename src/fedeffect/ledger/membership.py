@@ -257,16 +257,16 @@ class Membership:
         if epoch is None or mesh.name not in epoch.voters or not (needed := epoch.majority - 1):
             return
 
-        def allies(replies: dict[str, Heartbeat]) -> tuple[str, ...]:
-            return tuple(name for name, heartbeat in replies.items() if heartbeat.caught_up_in(epoch))
+        async def caught_up(name: str) -> None:
+            """It may be a moment behind, if the epoch has only just begun."""
+            while not (await mesh.ask(name, Greet())).caught_up_in(epoch):
+                await asyncio.sleep(BEAT_S)
 
         others = [name for name in epoch.voting if name != mesh.name]
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(SILENCE_S):
-                replies = await mesh.gather(
-                    others, lambda name: mesh.ask(name, Greet()), lambda r: len(allies(r)) >= needed
-                )
-                keepers, state = allies(replies)[:needed], await self._disk(self._store.leave, epoch.nonce)
+                keepers = tuple(await mesh.gather(others, caught_up, lambda r: len(r) == needed))
+                state = await self._disk(self._store.leave, epoch.nonce)
                 leave = Leave(
                     epoch.nonce, Farewell(mesh.name, self._store.ticket, state, keepers, epoch.voters)
                 )
