@@ -6,7 +6,9 @@ Everything between the two is the production code, on the ledger's simulated mac
 import asyncio
 import json
 from contextlib import suppress
+from functools import partial
 
+from msgspec.json import encode
 from msgspec.structs import replace
 
 from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
@@ -18,8 +20,9 @@ from fedeffect.exact.message import canonical_json
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.site.tasks.stopwatch import coarse_s
-from fedeffect.wire import api, site_api, study_api
+from fedeffect.wire import api, routes, site_api, study_api
 from tests.simulation.loop import now
+from tests.simulation.streams import Streams
 
 STEPS = ("profile", "map", "fit", "score")
 STUDY = {"treatment": "a", "outcome": "y", "outcome_type": "binary", "covariates": ["x"]}
@@ -158,6 +161,10 @@ def install(world, compute=ToyCompute, key_pair=lambda name: None, **settings):
     return notebooks
 
 
+class Streamed(partial):
+    """A call on a stream. It takes the name of a coordinator."""
+
+
 class Caller:
     """As the dialler does, it moves to the next coordinator when one fails or stays silent."""
 
@@ -178,7 +185,10 @@ class Caller:
         while True:
             try:
                 async with asyncio.timeout(timeout_s):
-                    reply = await self.world.network.call(self, self.reaches[0], serve)
+                    if isinstance(work, Streamed):
+                        reply = await work(self.reaches[0])
+                    else:
+                        reply = await self.world.network.call(self, self.reaches[0], serve)
                 if isinstance(reply, Denied):
                     raise reply
                 return reply
@@ -203,7 +213,10 @@ async def chunks(content):
 
 
 class ToySite(Caller):
-    """It does one task at a time, each in `took_s`, and answers again if it is asked again."""
+    """It does one task at a time, each in `took_s`, and answers again if it is asked again.
+
+    Its own loops use a stream. A test that speaks for it makes plain calls, as a large upload does.
+    """
 
     def __init__(self, world, name, rows, took_s=0.1, refusal=None):
         super().__init__(world, name)
@@ -211,6 +224,7 @@ class ToySite(Caller):
         self.protocol, self.date = api.PROTOCOL, "2031-01-01"
         self.tasks, self.answered, self._computing, self._loops = (), [], None, []
         self._stirred, self._answered_at, self._computed_s = asyncio.Event(), {}, 0.0
+        self.streams = Streams(self)
 
     async def register(self):
         registration = site_api.Registration(
@@ -229,7 +243,14 @@ class ToySite(Caller):
     def stop(self):
         while self._loops:
             self._loops.pop().cancel()
+        self.streams.close()
         self.tasks, self._computing = (), None
+
+    def _streamed(self, route, body, task=None, **query):
+        parts = {"study": task.study, "round": task.round, "request": task.request} if task else {}
+        if asyncio.current_task() in self._loops:
+            return Streamed(self.streams.call, route, parts, query, body)
+        return None
 
     def summary(self, task):
         return summary_of(self.name, task.request, self.rows)
@@ -241,13 +262,21 @@ class ToySite(Caller):
         key, seconds = key_of(task), coarse_s(self._computed_s)
         extract = site_api.Extract(table=str(self.rows), date=self.date)
         parcel = await self.parcel(task, content)
+        query = {"pin": pin, "computed_s": seconds, "table": extract.table, "extract_date": extract.date}
         return await self.call(
-            lambda c: c.sites.summarise(self.name, key, chunks(content), pin, seconds, extract, parcel=parcel)
+            self._streamed(routes.SUMMARY, content, task, **query, parcel=parcel and parcel.encode())
+            or (
+                lambda c: c.sites.summarise(
+                    self.name, key, chunks(content), pin, seconds, extract, parcel=parcel
+                )
+            )
         )
 
     async def work(self, poll=None):
         poll = replace(poll or site_api.Poll(), protocol=self.protocol)
-        return await self.call(lambda c: c.sites.poll(self.name, poll), 2.3)
+        return await self.call(
+            self._streamed(routes.POLL, encode(poll)) or (lambda c: c.sites.poll(self.name, poll)), 2.3
+        )
 
     def _activity(self, task):
         state = "held" if self.holds else self._state if key_of(task) == self._computing else "queued"
@@ -257,11 +286,10 @@ class ToySite(Caller):
     async def _poll(self):
         cursor = ""
         while True:
-            asked_at = now()
             work = await self.work(
                 site_api.Poll(cursor=cursor, activity=tuple(map(self._activity, self.tasks)))
             )
-            cursor = work.cursor
+            cursor, asked_at = work.cursor, self.streams.asked_at
             self.tasks = tuple(
                 t for t in work.tasks if self._answered_at.get((t.study, t.round), -1) < asked_at
             )
@@ -288,7 +316,7 @@ class ToySite(Caller):
     async def _answer(self, task):
         with suppress(Denied):
             if self.refusal:
-                await self.call(lambda c: c.sites.refuse(self.name, key_of(task), self.refusal, "pin"))
+                await self.call(self._streamed(routes.REFUSE, encode(self.refusal), task, pin="pin"))
             else:
                 await self.send(task, self.summary(task))
             self.answered.append((task.study, task.step))

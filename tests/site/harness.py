@@ -4,6 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import msgspec
@@ -23,6 +24,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.study.model import Question
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.decisions import Decision, Exchange, Exchanged, Lease, Log, names
+from fedeffect.wire.stream import Ask, Pipe, Reply
 
 SITE = "county"
 PATIENCE_S = 180
@@ -93,28 +95,47 @@ class Script:
     last_polled: int | None = None
 
     def application(self, index):
-        @web.middleware
-        async def record(request, handler):
+        async def answer(call):
+            await until(lambda: index not in self.silent)
+            self.calls.append(call)
+            if call.route == "poll":
+                self.last_polled = index
+            return await getattr(self, f"_{call.route}")(call)
+
+        async def by_http(request):
             await until(lambda: index not in self.silent)
             head = b"".join([request.raw_path.encode(), *(k + v for k, v in request.raw_headers)])
             parts = {**request.match_info, **request.query}
-            self.calls.append(Call(request.match_info.route.name, parts, head, await request.read()))
-            if request.match_info.route.name == "poll":
-                self.last_polled = index
-            return await handler(request)
+            return await answer(Call(request.match_info.route.name, parts, head, await request.read()))
 
-        application = web.Application(middlewares=[record], client_max_size=api.MAX_SUMMARY_BYTES)
-        for route, handler in (
-            (routes.PING, self._done),
-            (routes.REGISTER, self._register),
-            (routes.ENQUIRE, self._enquire),
-            (routes.POLL, self._poll),
-            (routes.REQUEST, self._request),
-            (routes.SUMMARY, self._answer),
-            (routes.REFUSE, self._answer),
-            (routes.DECISIONS, self._exchange),
+        async def by_stream(request):
+            async def reply(ask):
+                head = msgspec.msgpack.encode(msgspec.structs.replace(ask, body=b""))
+                response = await answer(Call(ask.route, ask.parts | ask.query, head, ask.body))
+                with suppress(ConnectionError):
+                    await pipe.send(Reply(ask.number, response.status, {}, response.body))
+
+            await until(lambda: index not in self.silent)
+            await (stream := web.WebSocketResponse()).prepare(request)
+            pipe, replies = Pipe(stream, PATIENCE_S, lambda _: None), []
+            with suppress(ConnectionError):
+                while content := await pipe.receive():
+                    replies.append(asyncio.create_task(reply(msgspec.msgpack.decode(content, type=Ask))))
+            for each in replies:
+                each.cancel()
+            return stream
+
+        application = web.Application(client_max_size=api.MAX_SUMMARY_BYTES)
+        application.router.add_get(routes.STREAM.path, by_stream)
+        for route in (
+            routes.PING,
+            routes.REGISTER,
+            routes.ENQUIRE,
+            routes.REQUEST,
+            routes.DECISIONS,
+            routes.SUMMARY,
         ):
-            application.router.add_route(route.method, route.path, handler, name=route.name)
+            application.router.add_route(route.method, route.path, by_http, name=route.name)
         return application
 
     def sent(self, *routes):
@@ -167,8 +188,8 @@ class Script:
         entry = Decision(kind=kind, name=f"{kind}/{len(self.decisions)}", **parts)
         self.decisions[entry.id] = entry
 
-    async def _exchange(self, request):
-        exchange = msgspec.json.decode(await request.read(), type=Exchange)
+    async def _decisions(self, call):
+        exchange = msgspec.json.decode(call.body, type=Exchange)
         self.decisions |= {entry.id: entry for entry in exchange.entries}
         if exchange.node not in ("", self.node) and not self.is_taken:
             self.node, self.turn = exchange.node, self.turn + 1
@@ -178,8 +199,8 @@ class Script:
     def _cursor(self):
         return sha256(repr((self.tasks, self.finished)).encode())
 
-    async def _poll(self, request):
-        poll = msgspec.json.decode(await request.read(), type=site_api.Poll)
+    async def _poll(self, call):
+        poll = msgspec.json.decode(call.body, type=site_api.Poll)
         for _ in range(10):
             if poll.cursor == self._cursor():
                 await asyncio.sleep(0.02)
@@ -204,23 +225,28 @@ class Script:
     async def _enquire(self, _):
         return _reply(self.received)
 
-    async def _done(self, _):
+    async def _ping(self, _):
         return _reply(api.Done())
 
-    async def _request(self, request):
-        return web.Response(body=self.requests[request.match_info["study"], int(request.match_info["round"])])
+    async def _request(self, call):
+        return web.Response(body=self.requests[call.parts["study"], int(call.parts["round"])])
 
-    async def _answer(self, request):
-        if self.refuses_summaries and request.match_info.route.name == "summary":
-            raise web.HTTPBadRequest
+    async def _summary(self, call):
+        return (
+            _reply(api.Problem(error="Bad Request"), 400)
+            if self.refuses_summaries
+            else await self._refuse(call)
+        )
+
+    async def _refuse(self, call):
         if not self.forgetful:
-            answered = (request.match_info["study"], int(request.match_info["round"]))
+            answered = (call.parts["study"], int(call.parts["round"]))
             self.tasks = [task for task in self.tasks if (task.study, task.round) != answered]
         return _reply(site_api.Receipt(outcome="accepted"))
 
 
-def _reply(message):
-    return web.Response(body=msgspec.json.encode(message), content_type="application/json")
+def _reply(message, status=200):
+    return web.Response(body=msgspec.json.encode(message), status=status, content_type="application/json")
 
 
 class Hospital:

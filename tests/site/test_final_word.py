@@ -31,13 +31,13 @@ PROFILE = first_step(question())
 FAILS_UNTIL_GO = """
 import asyncio, os
 from fedeffect.wire.endpoint import Endpoint, Failed
-request = Endpoint.request
-async def blocked(self, method, path, *more, **options):
-    if "summary" in path and not os.path.exists(sys.argv[1] + "/go"):
+streamed = Endpoint.streamed
+async def blocked(self, route, *more):
+    if route.name == "summary" and not os.path.exists(sys.argv[1] + "/go"):
         open(sys.argv[1] + "/tried", "w").close()
         raise Failed("the link is down")
-    return await request(self, method, path, *more, **options)
-Endpoint.request = blocked
+    return await streamed(self, route, *more)
+Endpoint.streamed = blocked
 """
 SAYS_WHEN_IT_MEETS_A_LOCK = """
 import fcntl

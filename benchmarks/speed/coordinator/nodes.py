@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
 import uvloop
 
 from fedeffect import coordinator
@@ -21,10 +22,10 @@ from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity
 from fedeffect.identity.roles import Role
 from fedeffect.local.ports import LOOPBACK, Ports
-from fedeffect.site.release.link import ANSWERS_AT_ONCE
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.dial import Dialler
 from fedeffect.wire.endpoint import Rejected
+from fedeffect.wire.stream import ANSWERS_AT_ONCE
 from tests.coordinator import toy
 
 SITES_A_PROCESS = 125
@@ -74,14 +75,15 @@ async def _site(home: Home, habits: Habits) -> None:
                 site_api.Activity(study=s, round=r, state=state) for (s, r), state in in_hand.items()
             )
             poll = site_api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
-            work = await dialler.call(routes.POLL, poll)
+            told = await dialler.poll(poll)
+            work = msgspec.json.decode(told.body, type=site_api.Work)
             cursor = work.cursor
             if work.tasks and habits.dies(site):
                 return
             for task in work.tasks:
-                if (key := (task.study, task.round)) not in in_hand:
+                if (key := (task.study, task.round)) not in in_hand | states:
                     states[key] = "queued"
-                    group.create_task(answer(task, task.request in work.requests))
+                    group.create_task(answer(task, task.request in told.requests))
 
 
 def _sites(homes: list[Home], habits: Habits) -> None:

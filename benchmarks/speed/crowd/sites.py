@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Literal
 
 from cachetools import LRUCache
+from msgspec.json import decode
 from msgspec.structs import replace
 
 from fedeffect.cohort.memo import Memo
@@ -33,12 +34,12 @@ from fedeffect.messages.sections import asked_of
 from fedeffect.messages.summaries import has_sums, labels_of
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.budget import opened_in
-from fedeffect.site.release.link import ANSWERS_AT_ONCE
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.table import Table
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.committee import Committee, Parcel
 from fedeffect.wire.dial import Dialler, Rejected
+from fedeffect.wire.stream import ANSWERS_AT_ONCE
 
 Habit = Literal["healthy", "slow", "down"]
 """A slow site takes `SLOW_S` over each task. One that is down registers, and is never heard again."""
@@ -92,6 +93,7 @@ class _Site:
         self._turns = asyncio.Semaphore(ANSWERS_AT_ONCE)
         self._jobs: dict[tuple[str, int], asyncio.Task[None]] = {}
         self._activity: dict[tuple[str, int], site_api.Activity] = {}
+        self._answered_at: dict[tuple[str, int], float] = {}
         self._dawdling_since: dict[tuple[str, int], float] = {}
 
     async def run(self) -> None:
@@ -99,18 +101,25 @@ class _Site:
         cursor = ""
         async with asyncio.TaskGroup() as group:
             while self._habit != "down":
-                answered = {key for key, job in self._jobs.items() if job.done()}
                 poll = site_api.Poll(cursor=cursor, activity=self._told(), protocol=api.PROTOCOL)
-                work = await self._dialler.call(routes.POLL, poll)
+                told = await self._dialler.poll(poll)
+                work = decode(told.body, type=site_api.Work)
                 cursor = work.cursor
                 tasks = {(task.study, task.round): task for task in work.tasks}
-                for key in answered | (self._jobs.keys() - tasks.keys()):
+                for key in [key for key in self._jobs if self._is_over(key, key in tasks, told.asked_at)]:
                     self._jobs.pop(key).cancel()
                     self._activity.pop(key, None)
+                    self._answered_at.pop(key, None)
                 for key, task in tasks.items():
                     if key not in self._jobs:
                         self._note(task, "queued")
-                        self._jobs[key] = group.create_task(self._do(task, work.requests.get(task.request)))
+                        self._jobs[key] = group.create_task(self._do(task, told.requests.get(task.request)))
+
+    def _is_over(self, key: tuple[str, int], is_listed: bool, asked_at: float) -> bool:
+        """An answer on its way is left to arrive, and one that is still wanted afterwards is sent again."""
+        if key in self._answered_at:
+            return self._answered_at[key] < asked_at
+        return not is_listed and self._activity[key].state != "sending"
 
     def _told(self) -> tuple[site_api.Activity, ...]:
         """Only a slow site's delay counts as computing. The rest is the queue of this process."""
@@ -155,6 +164,7 @@ class _Site:
                 if isinstance(answer, bytes):
                     self._log(task, answer, began, fetched, ready)
         del self._activity[task.study, task.round]
+        self._answered_at[task.study, task.round] = time.monotonic()
 
     def _log(self, task: site_api.Task, body: bytes, began: float, fetched: float, ready: float) -> None:
         """The line that a real site would write."""

@@ -11,6 +11,7 @@ import signal
 import sys
 import time
 from contextlib import AsyncExitStack, ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -44,6 +45,7 @@ from fedeffect.support import heap
 from fedeffect.support.disk import is_disposable
 from fedeffect.support.logs import log_as_json
 from fedeffect.support.threads import Threads, bound_starts
+from fedeffect.wire import routes
 from fedeffect.wire.draining import draining_runner
 
 log = logging.getLogger(__name__)
@@ -185,6 +187,7 @@ async def _listen(
     authoriser = Authoriser(home, coordinator, record, book, renewer, metrics)
     authoriser.add(handlers.changes(), sync_first=True)
     authoriser.add(handlers.reads(), sync_first=False)
+    authoriser.add({routes.STREAM: partial(handlers.stream, authoriser)}, sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
     runner = draining_runner(authoriser.finish(), DRAIN_S, auto_decompress=False, keepalive_timeout=SILENCE_S)
     await runner.setup()

@@ -1,4 +1,4 @@
-"""The running site: it registers, polls for tasks for its worker, and tidies up after them.
+"""The running site: it registers, takes tasks from its stream for its worker, and tidies up after them.
 
 The times here are judgements, which trade noticing a change soon against idle work.
 """
@@ -12,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import threadpoolctl
 import uvloop
 
@@ -41,7 +42,7 @@ from fedeffect.support.threads import Threads, bound_starts
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.decisions import NOT_LEASED, Exchange, Exchanged, Size
 from fedeffect.wire.dial import Dialler, Unreachable
-from fedeffect.wire.endpoint import Rejected
+from fedeffect.wire.endpoint import Rejected, Told
 
 LOOP_THREADS = 6  # for the event loop's waits on the disk; Python's own number for two cores
 TIDY_EVERY_S = 3.0
@@ -157,7 +158,7 @@ class SiteNode:
         self._registering = asyncio.Lock()  # a poll and a task may both find a new offer
         self._entry, self._exchange_at = site_api.Entry(), 0.0
         self._standing: Standing = "behind"  # only until it has had any other
-        self._cursor, self._ahead, self._term = "", False, 0
+        self._cursor, self._ahead, self._term, self._term_began_at = "", False, 0, 0.0
         self._must_tidy = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
@@ -229,8 +230,7 @@ class SiteNode:
                 await self._stay_withdrawn()
                 return
             await self._register()
-            asked_at, term = time.monotonic(), self._machine.terms
-            work: site_api.Work = await self._tell(self._next_poll())
+            told: Told = await self._tell(self._next_poll())
         except Unreachable:
             self._machine.lost_contact()
             raise
@@ -240,11 +240,13 @@ class SiteNode:
             if self._disk_full_poll:
                 await self._link.send(self._disk_full_poll)
             raise
+        work = msgspec.json.decode(told.body, type=site_api.Work)
         self._machine.polled(work, time.time())
         self._note_standing()
         answered = [key for key, job in self._scheduler.jobs.items() if job.state in ("sending", "answered")]
-        self._take(work, asked_at)
-        if self._membership.standing == "answering" and term == self._term:
+        self._take(work, told.asked_at)
+        self._scheduler.keep_requests(told.requests)
+        if self._membership.standing == "answering" and told.asked_at >= self._term_began_at:
             self._catch_up.heard(work.horizon, self._scheduler.jobs, answered)
         await self._look_for_decisions()
         self._worker.waiting_to_seal.intersection_update(self._open_studies)
@@ -272,7 +274,7 @@ class SiteNode:
         """Lets tasks begin only while this machine has the lease, and knows all that the site has sent."""
         standing = self._membership.standing
         if standing == "answering" and self._term != self._machine.terms:
-            self._term = self._machine.terms
+            self._term, self._term_began_at = self._machine.terms, time.monotonic()
             self._catch_up.contact_broke()
         if standing == "answering" and self._catch_up.done.is_set():
             self._may_answer.set()
@@ -364,7 +366,6 @@ class SiteNode:
             )
             self._ahead = ahead
         self._scheduler.update(() if ahead else work.tasks, asked_at, work.covered, work.lease.log)
-        self._scheduler.keep_requests(work.requests)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         for task in work.tasks:
             if self._revisable.pop(task.study, None):

@@ -33,10 +33,11 @@ from fedeffect.support.disk import replacing
 from fedeffect.support.http import client_session
 from fedeffect.wire.api import BEAT_S, MARK_HEADER, SECONDS_STEP
 from fedeffect.wire.dropped import overlook_dropped_connections
-from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected
+from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected, Told
 from fedeffect.wire.mark import SAVE_EVERY_S, KeptMark
 from fedeffect.wire.proxy import Proxy
-from fedeffect.wire.routes import NETWORK, PING, POLL, RENEW, Route
+from fedeffect.wire.routes import NETWORK, PING, POLL, REFUSE, RENEW, SUMMARY, Route
+from fedeffect.wire.stream import STREAMED_BYTES
 
 __all__ = ["Body", "Dialler", "Expired", "Query", "Rejected", "Unreachable"]
 
@@ -212,8 +213,26 @@ class Dialler:
             return content
         return content.decode() if route.reply is str else msgspec.json.decode(content, type=route.reply)
 
+    async def poll(self, body: Body) -> Told:
+        """Sends a site's poll on its stream, and gives the next work that its home pushes."""
+        clock = asyncio.get_running_loop().time
+        kept_s, self._polled_at = max(clock() - self._polled_at, 0.0), math.inf
+        told = await self._streamed(POLL, body, {"kept_s": kept_s - kept_s % SECONDS_STEP or None}, {})
+        self._polled_at = clock()
+        for endpoint in self._opened.values():
+            if endpoint is not self._endpoints[self._preferred]:
+                endpoint.end_stream()
+        return told
+
+    async def _streamed(self, route: Route, body: Body, query: Query, parts: Mapping[str, object]) -> Told:
+        call = route, _texts(parts), _texts(query), (content := _encoded(body) or b"")
+        return await self._run(lambda endpoint: endpoint.streamed(*call), len(content))
+
     async def fetch(self, route: Route, body: Body = None, query: Query = None, **parts: str | int) -> bytes:
         """Make a call, and return its answer undecoded."""
+        is_answer = self._is_site and route in (SUMMARY, REFUSE)
+        if is_answer and len(body := _encoded(body) or b"") <= STREAMED_BYTES:
+            return (await self._streamed(route, body, query, parts)).body
         clock, wait_s, (soonest_s, latest_s) = (
             asyncio.get_running_loop().time,
             _wait_s(query),
@@ -230,14 +249,8 @@ class Dialler:
             is_arriving = True
             if not wait_s:
                 self._usual_s = min(clock() - began, 2 * self._usual_s)  # one slow call says little
-            content = await response.read()
-            if route is POLL:
-                self._polled_at = clock()
-            return content
+            return await response.read()
 
-        if route is POLL:
-            kept_s, self._polled_at = max(began - self._polled_at, 0.0), math.inf
-            query = {**(query or {}), "kept_s": kept_s - kept_s % SECONDS_STEP or None}
         path = route.url(**parts)
         return await self._race(route.method, path, body, query, read, None if self._is_site else due_at)
 
@@ -262,18 +275,31 @@ class Dialler:
     async def _race(
         self, method: str, path: str, body: Body, query: Query, read: Reader[T], due_at: Due = None
     ) -> T:
-        self._follow_certificate()
-        is_message = isinstance(body, msgspec.Struct)
+        kind = "application/json" if isinstance(body, msgspec.Struct) else "application/octet-stream"
         options: dict[str, Any] = {
-            "data": msgspec.json.encode(body) if is_message else body,
-            "headers": {"Content-Type": "application/json" if is_message else "application/octet-stream"},
-            "params": {name: value for name, value in (query or {}).items() if value is not None},
+            "data": _encoded(body),
+            "headers": {"Content-Type": kind},
+            "params": _texts(query),
         }
-        race = _Race(
+        return await self._run(
             lambda endpoint: endpoint.request(method, path, read, **options),
-            is_large=len(options["data"] or b"") > LARGE_BODY_BYTES,
-            ping_every_s=WAITING_BEAT_S if _wait_s(query) else 0.0,
+            len(options["data"] or b""),
+            WAITING_BEAT_S if _wait_s(query) else 0.0,
+            due_at,
+            may_linger=due_at is not None and method == "GET",
         )
+
+    async def _run(
+        self,
+        attempt: Callable[[Endpoint], Coroutine[Any, Any, T]],
+        size: int,
+        ping_every_s: float = 0.0,
+        due_at: Due = None,
+        *,
+        may_linger: bool = False,
+    ) -> T:
+        self._follow_certificate()
+        race = _Race(attempt, is_large=size > LARGE_BODY_BYTES, ping_every_s=ping_every_s)
         endpoints, first = self._endpoints, self._preferred
         try:
             winner, answer = await race.run(self._in_order(), self._patience_s, due_at)
@@ -289,7 +315,7 @@ class Dialler:
                 ) from error
             raise
         finally:
-            if race.is_won and due_at and method == "GET":
+            if race.is_won and may_linger:
                 race.linger(self._lingering)
             else:
                 await race.stop()
@@ -334,6 +360,14 @@ class Dialler:
             await home.request("GET", PING.path, aiohttp.ClientResponse.read)
             if not home.is_slow and clock() - began < home.beat_s:
                 self._preferred = 0
+
+
+def _encoded(body: Body) -> bytes | None:
+    return msgspec.json.encode(body) if isinstance(body, msgspec.Struct) else body
+
+
+def _texts(values: Mapping[str, object] | None) -> dict[str, str]:
+    return {name: str(value) for name, value in (values or {}).items() if value is not None}
 
 
 def _wait_s(query: Query) -> float:

@@ -2,6 +2,7 @@
 
 A dead coordinator refuses at once, but a paused or cut-off one just says nothing, and no timeout is
 both short enough to hide that and long enough for a large upload. So a slow call is judged by pings.
+A site sends none while its stream brings pulses.
 
 Failing over costs a handshake, so a thousand impatient sites can keep a coordinator down. Coordinators
 therefore tell sites their `beat`: how long to wait before a ping, and for its answer.
@@ -13,9 +14,10 @@ import asyncio
 import errno
 import math
 import ssl
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from typing import Any, TypeVar
+import time
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -23,7 +25,8 @@ from aiohttp.abc import AbstractStreamWriter
 
 from fedeffect.support.http import Redirected
 from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, NARROW_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
-from fedeffect.wire.routes import PING
+from fedeffect.wire.routes import PING, POLL, STREAM, Route
+from fedeffect.wire.stream import SiteEnd, pulse_s
 
 T = TypeVar("T")
 Reader = Callable[[aiohttp.ClientResponse], Awaitable[T]]
@@ -42,6 +45,8 @@ to send them, up to this many bytes."""
 CONNECT_S = (10.0, 80.0)
 """The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
 queue of handshakes would only ever reach those whose callers had already left."""
+QUIET_S, QUIET_PULSES = 2.0, 4
+"""A stream is dropped after the longer of these silences, which doubles if the link proves slower."""
 _UNKNOWN_ISSUER = (18, 19, 20, 21)  # OpenSSL's codes
 _CLOSED = "not running, or its port is closed"
 _FOREIGN = ". It is another network's, or a proxy or firewall intercepts TLS and must exempt this address"
@@ -57,6 +62,14 @@ class Rejected(Exception):
 
 class Failed(Exception):
     """One coordinator could not serve the call; another may."""
+
+
+class Told(NamedTuple):
+    """A reply's body, the requests that came with it, and the monotonic time of the call that it answers."""
+
+    body: bytes
+    requests: dict[str, bytes]
+    asked_at: float
 
 
 class _Upload(aiohttp.Payload):
@@ -84,7 +97,7 @@ class Endpoint:
         """Called when its port is closed, or it says that it cannot serve."""
         self.way: dict[str, Any] = {}
         """The options that choose a request's connection: its TLS context, and any proxy."""
-        self.answered_at = -math.inf
+        self.answered_at = self._pulsed_at = -math.inf
         self.is_slow = self.is_narrow = False
         self.names_narrow: list[str] = []
         self.revision = 0
@@ -96,52 +109,132 @@ class Endpoint:
         self._sending_bytes = 0
         self._ping: asyncio.Task[None] | None = None
         self._silent = asyncio.Event()
+        self._stream: SiteEnd | None = None
+        self._stream_shows: object = None
+        self._opening, self._quiet_s = asyncio.Lock(), QUIET_S
+        self._watches: set[asyncio.Task[None]] = set()
 
     async def request(
         self, method: str, path: str, read: Reader[T], silent_s: float = SILENT_S, **options: Any
     ) -> T:
-        connect_s, began = self._connect_s, self._clock()
-        timeout = aiohttp.ClientTimeout(connect=connect_s, sock_read=silent_s)
-        options |= self.way
-        size = len(options.get("data") or b"")
+        began, size = self._clock(), len(options.get("data") or b"")
+        options |= {"timeout": aiohttp.ClientTimeout(connect=self._connect_s, sock_read=silent_s), **self.way}
         if size > PIECE_BYTES:
             options["data"] = _Upload(options["data"], silent_s)
-        self._sending_bytes += size
-        try:
-            async with self._session.request(method, self.url + path, timeout=timeout, **options) as response:
-                self._connect_s = CONNECT_S[0]
-                self._slowness_s = min(self._slowness_s, self._clock() - began)
-                self.beat_s = float(response.headers.get(BEAT_HEADER, self.beat_s))
-                self.is_slow = SLOW_HEADER in response.headers
-                self.is_narrow = response.headers.get(SLOW_HEADER) == "link"
-                self.names_narrow = response.headers.get(NARROW_HEADER, "").split(",")
-                self.revision = int(response.headers.get(REVISION_HEADER, 0))
-                if mark := response.headers.get(MARK_HEADER):
-                    self._session.headers[MARK_HEADER] = mark
-                if response.status == 503:
-                    self.on_turned_away()
-                await _raise_for_status(response)
+        with self._calling(size):
+            async with self._session.request(method, self.url + path, **options) as response:
+                self._heed(response.status, response.headers, began)
+                if response.status >= 400:
+                    is_told = response.content_type == "application/json"
+                    raise _refusal(
+                        response.status, await response.read() if is_told else b"", response.reason
+                    )
                 self.answered_at = self._clock()
                 return await read(response)
-        except (aiohttp.ClientError, TimeoutError) as error:
+
+    async def streamed(self, route: Route, parts: dict[str, str], query: dict[str, str], body: bytes) -> Told:
+        """One that gives no stream is called by HTTP. It then says why, or is of an earlier release."""
+        began, asked_at = self._clock(), time.monotonic()
+        with self._calling(len(body)), suppress(aiohttp.WSServerHandshakeError):
+            stream = await self._streaming()
+            ask = stream.ask(route.name, parts, query, self._session.headers.get(MARK_HEADER, ""), body)
+            if route is POLL:
+                reply, asked_at = await stream.poll(ask, asked_at)
+            else:
+                reply = await stream.answer(ask)
+            self._heed(reply.status, reply.headers, began)
+            if reply.status >= 400:
+                raise _refusal(reply.status, reply.body)
+            self.answered_at = self._clock()
+            return Told(reply.body, reply.requests, asked_at)
+        path, read = route.url(**parts), aiohttp.ClientResponse.read
+        return Told(await self.request(route.method, path, read, data=body, params=query), {}, asked_at)
+
+    def end_stream(self) -> None:
+        """Unless an answer is still on its way."""
+        if self._stream and not self._stream.is_busy:
+            self._stream.reading.cancel()
+            self._stream = None
+
+    async def _streaming(self) -> SiteEnd:
+        async with self._opening:
+            if self._stream_shows is not self.way["ssl"]:  # the certificate has been renewed
+                self.end_stream()
+            if self._stream is None or self._stream.reading.done() or self._stream.reading.cancelling():
+                way = dict(self.way)
+                try:
+                    async with asyncio.timeout(self._connect_s):
+                        socket = await self._session.ws_connect(self.url + STREAM.path, **way)
+                except TimeoutError as error:
+                    raise aiohttp.ConnectionTimeoutError from error
+                self._stream, self._stream_shows = SiteEnd(socket, SILENT_S, self._pulsed), way["ssl"]
+                self._watches.add(watch := asyncio.create_task(self._watch(self._stream, socket)))
+                watch.add_done_callback(self._watches.discard)
+            return self._stream
+
+    def _pulsed(self) -> None:
+        self._pulsed_at = self._clock()
+
+    async def _watch(self, stream: SiteEnd, socket: aiohttp.ClientWebSocketResponse) -> None:
+        """Ends a stream that falls silent, since a proxy may drop one and tell neither end."""
+        opened_at, pipe = self._clock(), stream.pipe
+        try:
+            while not stream.reading.done():
+                heard_at = pipe.heard_at
+                quiet_s = max(self._quiet_s, QUIET_PULSES * pulse_s(self.beat_s))
+                await asyncio.wait([stream.reading], timeout=max(heard_at + quiet_s - self._clock(), 0))
+                await asyncio.wait([stream.reading], timeout=LAST_LOOK_S)
+                if pipe.heard_at == heard_at and not stream.reading.done():
+                    self._quiet_s = min(2 * quiet_s, SILENT_S) if heard_at < opened_at + SILENT_S else QUIET_S
+                    return
+        finally:
+            stream.reading.cancel()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0):  # a home that has gone would never answer the close frame
+                    await socket.close()
+
+    @contextmanager
+    def _calling(self, size: int) -> Iterator[None]:
+        connect_s = self._connect_s
+        self._sending_bytes += size
+        try:
+            yield
+        except (aiohttp.ClientError, TimeoutError, ConnectionError) as error:
             if isinstance(error, aiohttp.ConnectionTimeoutError):
                 self._connect_s = min(2 * connect_s, CONNECT_S[1])
-            if (cause := _cause(error, "proxy" in options)) == _CLOSED:
+            if (cause := _cause(error, "proxy" in self.way)) == _CLOSED:
                 self.on_turned_away()
             raise Failed(cause) from error
         finally:
             self._sending_bytes -= size
 
+    def _heed(self, status: int, headers: Mapping[str, str], began: float) -> None:
+        self._connect_s = CONNECT_S[0]
+        self._slowness_s = min(self._slowness_s, self._clock() - began)
+        self.beat_s = float(headers.get(BEAT_HEADER, self.beat_s))
+        self.is_slow = SLOW_HEADER in headers
+        self.is_narrow = headers.get(SLOW_HEADER) == "link"
+        self.names_narrow = headers.get(NARROW_HEADER, "").split(",")
+        self.revision = int(headers.get(REVISION_HEADER, 0))
+        if mark := headers.get(MARK_HEADER):
+            self._session.headers[MARK_HEADER] = mark
+        if status == 503:
+            self.on_turned_away()
+
+    @property
+    def _heard_at(self) -> float:
+        return max(self.answered_at, self._pulsed_at)
+
     async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
-        """Returns when a ping is late or fails. A recent answer to any call makes a ping needless."""
+        """Returns when a ping is late or fails. A recent answer or pulse makes a ping needless."""
         wait_s = 0.0 if suspicious else max(self.beat_s, every_s)
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
                     await self._silent.wait()
                 return
-            beat_s = max(self.beat_s, every_s)
-            if (wait_s := self.answered_at + beat_s - self._clock()) < LAST_LOOK_S:
+            beat_s = max(self.beat_s, every_s, 1.5 * pulse_s(self.beat_s) if self._watches else 0.0)
+            if (wait_s := self._heard_at + beat_s - self._clock()) < LAST_LOOK_S:
                 wait_s = beat_s
                 if self._ping is None or self._ping.done():
                     self._ping = asyncio.create_task(self._send_ping())
@@ -152,9 +245,9 @@ class Endpoint:
         self._silent.clear()
 
     async def close(self) -> None:
-        if self._ping is not None:
-            self._ping.cancel()
-            await asyncio.wait([self._ping])
+        for task in (tasks := [*self._watches, *filter(None, [self._ping])]):
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _send_ping(self) -> None:
         """Pings. A late ping is left to finish, as a new connection would add a handshake to an overload.
@@ -182,7 +275,7 @@ class Endpoint:
         while (left_s := heard_at + after_s - self._clock()) > LAST_LOOK_S:
             await asyncio.sleep(left_s - LAST_LOOK_S)
             await asyncio.sleep(LAST_LOOK_S)
-            heard_at = max(heard_at, self.answered_at)
+            heard_at = max(heard_at, self._heard_at)
         self._silent.set()
 
 
@@ -211,10 +304,6 @@ def _cause(error: Exception, has_proxy: bool) -> str:
     return str(error) if isinstance(error, Redirected) else "the connection was cut"
 
 
-async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
-    if response.status < 400:
-        return
-    message = response.reason or ""
-    if response.content_type == "application/json":
-        message = msgspec.json.decode(await response.read(), type=Problem).error
-    raise Failed(message) if response.status >= 500 else Rejected(response.status, message)
+def _refusal(status: int, problem: bytes, reason: str | None = None) -> Exception:
+    message = msgspec.json.decode(problem, type=Problem).error if problem else reason or ""
+    return Failed(message) if status >= 500 else Rejected(status, message)

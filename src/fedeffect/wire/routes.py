@@ -70,6 +70,8 @@ DECISIONS = Route("decisions", "POST", "/v1/site/decisions", _SITE,
                   "Reconcile the hospital's log of decisions, and ask for the lease.", Exchange, Exchanged)
 ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
                 "What the network holds from this site, to compare with its release log.", Enquiry, Received)
+STREAM = Route("stream", "GET", "/v1/site/stream", _SITE,
+               "Open a WebSocket for polls and answers, on which work is pushed.", None, bytes)
 POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work, ("kept_s",))
 REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
@@ -145,6 +147,7 @@ METRICS = Route("metrics", "GET", "/metrics", ("operator", "coordinator"), "Prom
 # fmt: on
 
 ROUTES = tuple(value for value in tuple(globals().values()) if isinstance(value, Route))
+STREAMED = {route.name: route for route in (POLL, SUMMARY, REFUSE)}
 
 QUERY: dict[str, tuple[Any, str]] = {
     "search": (Annotated[str, Meta(max_length=200)], "Words that a concept's id, name and domain must hold."),

@@ -159,7 +159,6 @@ class Work(Wire, frozen=True):
     Answer only while `lease` is the one that an exchange gave this node. If it is `vacant`, ask for it.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.
-    `requests` has, by hash, small requests of tasks that the poll did not name, in gzip. Fetch any others.
     `covered` are the studies of the poll's `lacking` tasks that another machine of the site may yet answer.
     The site refuses the rest.
     `era`, `fork`, `may_be_old`, `voters` and `tally` are as in an exchange. Exchange again if either of the
@@ -176,7 +175,6 @@ class Work(Wire, frozen=True):
     entry: Entry = Entry()
     protocol: int = 1
     horizon: str | None = None
-    requests: dict[str, bytes] = msgspec.field(default_factory=dict)
     covered: tuple[str, ...] = ()
     era: str = ""
     fork: str = ""
@@ -186,7 +184,7 @@ class Work(Wire, frozen=True):
 
 
 def unzipped(carried: bytes | None) -> bytes | None:
-    """A request that a poll brought. None if it is damaged or too large, and must be fetched."""
+    """A request that came with its task. None if it is damaged or too large, and must be fetched."""
     stream = zlib.decompressobj(wbits=31)  # gzip
     try:
         request = stream.decompress(carried or b"", MAX_JSON_BYTES)

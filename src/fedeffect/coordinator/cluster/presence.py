@@ -162,12 +162,8 @@ class Presence:
 
     @property
     def beat_s(self) -> float:
-        """In a small network a site pings during each poll; in a large one, only if the poll is overdue."""
+        """How long a site lets its home be silent before it checks with a ping."""
         return min(max(self._size() / SITES_A_BEAT_SECOND, BEAT_S[0]), BEAT_S[1])
-
-    @property
-    def is_crowded(self) -> bool:
-        return self._size() > POLLS_A_SECOND
 
     async def in_step(self) -> None:
         """In a large network, wait for the next of 20 or so steps a second.
@@ -180,20 +176,22 @@ class Presence:
 
     @contextmanager
     def polled(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> Iterator[None]:
-        """Wraps a poll. The site can send no other heartbeat until this ends."""
+        """Wraps the answering of a poll. The site sends no other heartbeat until this ends."""
+        self.hear(site, poll, now, kept_s)
+        with self.attending(site, now + self.hold_s):
+            yield
+        if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
+            self._awaited[site] = waiting.now()
+
+    def hear(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> None:
         tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
             tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
         held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
         queued = len(tasks["queued"])
-        workload = Workload(tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble)
-        workload = replace(workload, machine=poll.node, lacking=tuple(tasks["lacking"]))
+        told = tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble, poll.node
         self._elsewhere.discard(site)
-        self._hear(site, now, replace(workload, stands_by=poll.stands_by, kept_s=kept_s))
-        with self.attending(site, now + self.hold_s):
-            yield
-        if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
-            self._awaited[site] = waiting.now()
+        self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, kept_s))
 
     def _hear(self, site: str, at: float, workload: Workload) -> None:
         others = (each for each in self._machines(site) if each[1].machine != workload.machine)

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import math
 from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import ExitStack
 
@@ -40,6 +41,10 @@ CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the n
 IDLE_SYNC_S = 0.5
 """An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
 would keep its sites idle instead of sending them elsewhere (journal/coordinator-routing.md)."""
+
+
+class Overtaken(Exception):
+    """The site has sent a later poll on the same stream."""
 
 
 class SiteService:
@@ -96,39 +101,51 @@ class SiteService:
             log.info("registered", extra={"site": site})
         return site_api.Registered(entry=roster.entry(site))
 
-    async def poll(self, site: str, poll: site_api.Poll, kept_s: float = 0.0) -> site_api.Work:
-        """A long poll, held until the site's work changes. The removal of an answered task is no change."""
-        with self._components.presence.polled(site, poll, now(), kept_s):
-            return await self._news(site, poll)
-
-    async def _news(self, site: str, poll: site_api.Poll) -> site_api.Work:
+    async def poll(
+        self, site: str, poll: site_api.Poll, kept_s: float = 0.0, overtaken: asyncio.Event | None = None
+    ) -> site_api.Work:
+        """The site's work, as soon as it is not what the poll has seen, or when its beat is due."""
         presence, began = self._components.presence, now()
-        if presence.is_crowded:
-            await self._hold_while_busy(site, poll, began + presence.hold_s)
-        await self._components.site_throttle()
-        work = await self._work(site, poll)
-        if self._takes_away(work, poll) or now() - self._ledger_cache.synced_at > IDLE_SYNC_S:
-            with presence.attending(site, now()):
-                await presence.in_step()
-                await self._ledger_cache.sync()
+        with presence.polled(site, poll, began, kept_s):
             work = await self._work(site, poll)
-        known = work if work.cursor == poll.cursor else None
-        while (
-            known
-            and (work.tasks, work.registered, work.lease) == (known.tasks, known.registered, known.lease)
-            and work.tally == known.tally
-            and (left_s := began + self._hold_s(work) - now()) > 0.002
-        ):
-            await self.work_changed.wait(min(left_s, hold_among(0)) if work.tasks else left_s, site)
-            await self._components.site_throttle()
-            known = replace(known, tasks=tuple(t for t in known.tasks if not self._has_answered(site, t)))
-            work = await self._work(site, poll)
-        return work
+            if self._takes_away(work, poll) or now() - self._ledger_cache.synced_at > IDLE_SYNC_S:
+                with presence.attending(site, now()):
+                    await self._ledger_cache.sync()
+                work = await self._work(site, poll)
+            if work.cursor != poll.cursor:
+                return work
+            return await self._changed(site, poll, work, work, overtaken, began)
 
-    async def _hold_while_busy(self, site: str, poll: site_api.Poll, until: float) -> None:
-        """A site hears no news until it is on its last task, or every move would cost a poll from each."""
-        while self.board.in_hand(site, poll) > 1 and (left_s := until - now()) > 0.002:
-            await self.work_changed.wait(left_s, site)
+    async def next_work(
+        self, site: str, poll: site_api.Poll, known: site_api.Work, overtaken: asyncio.Event
+    ) -> site_api.Work:
+        """For a site that has been sent `known`, and has yet to poll again."""
+        if overtaken.is_set():
+            raise Overtaken
+        return await self._changed(site, poll, known, await self._work(site, poll), overtaken, math.inf)
+
+    async def _changed(
+        self,
+        site: str,
+        poll: site_api.Poll,
+        known: site_api.Work,
+        work: site_api.Work,
+        overtaken: asyncio.Event | None,
+        began: float,
+    ) -> site_api.Work:
+        """The removal of an answered task is no change."""
+        tasks, news = known.tasks, (known.registered, known.lease, known.tally)
+        while True:
+            tasks = tuple(task for task in tasks if not self._has_answered(site, task))
+            left_s = began + self._hold_s(work) - now()
+            if (work.tasks, work.registered, work.lease, work.tally) != (tasks, *news) or left_s <= 0.002:
+                return work
+            if not (overtaken and overtaken.is_set()):
+                await self.work_changed.wait(min(left_s, hold_among(0) if tasks else api.MAX_HOLD_S), site)
+            if overtaken and overtaken.is_set():
+                raise Overtaken
+            await self._components.site_throttle()
+            work = await self._work(site, poll)
 
     def _takes_away(self, work: site_api.Work, poll: site_api.Poll) -> bool:
         """Whether the site would drop something, which it must not do on the word of a stale coordinator."""

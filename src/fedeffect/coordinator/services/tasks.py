@@ -43,12 +43,6 @@ class TaskBoard:
         if is_wanted:
             late.insert(at, study)
 
-    def in_hand(self, site: str, poll: Poll) -> int:
-        """How many of the tasks that the site was getting on with are still wanted by pending studies."""
-        wanted = {active.key[:2] for active in self._pending[site].values() if active.key}
-        busy = (each for each in poll.activity if each.state in ("queued", "computing", "sending"))
-        return sum((each.study, each.round) in wanted for each in busy)
-
     def horizon(self) -> str | None:
         """The oldest study that may yet ask a site for more, or else the newest of all."""
         lines = self._ledger_cache.oldest_open, self._ledger_cache.newest

@@ -3,8 +3,9 @@
 import logging
 import re
 import time
-from collections.abc import Mapping
-from functools import lru_cache
+from collections.abc import Awaitable, Mapping
+from contextlib import suppress
+from functools import lru_cache, partial
 from typing import Any
 
 from aiohttp import web
@@ -30,7 +31,7 @@ from fedeffect.wire.decisions import UNCONFIRMED
 
 log = logging.getLogger(__name__)
 
-_UNMARKED = routes.PING, routes.TELL, routes.METRICS
+_UNMARKED = routes.PING, routes.TELL, routes.METRICS, routes.STREAM
 """These calls must not wait for the ledger."""
 _ALWAYS_SERVED = *_UNMARKED, routes.HEALTH, routes.COORDINATORS, routes.NETWORK, routes.CONFIRM
 _ALWAYS_SERVED_TO_SITES = routes.DECISIONS, routes.POLL, routes.WITHDRAW
@@ -62,7 +63,7 @@ class Authoriser:
         components = coordinator.components
         self._record, self._restores, self._cold_start = record, coordinator.restores, ColdStart(components)
         eras = Eras(home, book.has_removed, components.calendar)
-        self._book, self._renewer = book, renewer
+        self._book, self._renewer, self._network = book, renewer, coordinator.network
         self._marks = Marks(components.ledger, components.ledger_cache, eras, list_prefix(home))
         self._ledger_cache, self._presence, self._metrics = (
             components.ledger_cache,
@@ -71,6 +72,7 @@ class Authoriser:
         )
         self._gossip, self._sites_turn = components.gossip, components.site_throttle
         self._app = web.Application()
+        self._handlers: dict[routes.Route, tuple[Handler, bool]] = {}
         self._roots = [read_certificate(home.keys / name) for name in ("members.pem", "coordinators.pem")]
 
     def add(self, handlers: Mapping[routes.Route, Handler], *, sync_first: bool) -> None:
@@ -81,7 +83,8 @@ class Authoriser:
         """
         for route, handler in handlers.items():
             pattern = _PLAIN_PART.sub(r"{\1:[^/]+}", route.path)
-            self._app.router.add_route(route.method, pattern, self._guarded(route, handler, sync_first))
+            self._app.router.add_route(route.method, pattern, partial(self._handle, route))
+            self._handlers[route] = handler, sync_first
 
     def finish(self) -> web.Application:
         """The application, with an error in the API's own form for any call that was not added."""
@@ -100,27 +103,39 @@ class Authoriser:
             if transport is not None and held and self._is_revoked(held):
                 transport.abort()
 
-    def _guarded(self, route: routes.Route, handler: Handler, sync_first: bool) -> Any:
-        async def handle(request: web.Request) -> web.StreamResponse:
-            began = time.monotonic()
-            try:
-                response = await self._admit(request, route, handler, sync_first)
-            except Denied as error:
-                response = message(api.Problem(error=str(error)), error.status)
-            except (Unavailable, MissingFile, ConnectionError) as error:
-                response = message(api.Problem(error=str(error)), 503)
-            except Exception as error:
-                log.exception("a call failed", extra={"route": route.name})
-                problem = api.Problem(error="The coordinator failed; its log has the cause.")
-                response = message(problem, 500 if is_inherent(error) else 503)
-            self._metrics.served(route.name, response.status, time.monotonic() - began)
-            return response
+    async def streamed(self, route: routes.Route, call: Call, handler: Handler | None = None) -> web.Response:
+        response = await self._answered(route, self._admit(route, call, handler))
+        assert isinstance(response, web.Response)
+        return response
 
-        return handle
+    def standing_s(self, call: Call) -> float:
+        self._require_standing(call.held)
+        return call.held.expires - self._gossip.health_monitor.calendar()
 
-    async def _admit(
-        self, request: web.Request, route: routes.Route, handler: Handler, sync_first: bool
+    async def _handle(self, route: routes.Route, request: web.Request) -> web.StreamResponse:
+        async def admit() -> web.StreamResponse:
+            return await self._admit(route, self._call(route, request))
+
+        return await self._answered(route, admit())
+
+    async def _answered(
+        self, route: routes.Route, answer: Awaitable[web.StreamResponse]
     ) -> web.StreamResponse:
+        began = time.monotonic()
+        try:
+            response = await answer
+        except Denied as error:
+            response = message(api.Problem(error=str(error)), error.status)
+        except (Unavailable, MissingFile, ConnectionError) as error:
+            response = message(api.Problem(error=str(error)), 503)
+        except Exception as error:
+            log.exception("a call failed", extra={"route": route.name})
+            problem = api.Problem(error="The coordinator failed; its log has the cause.")
+            response = message(problem, 500 if is_inherent(error) else 503)
+        self._metrics.served(route.name, response.status, time.monotonic() - began)
+        return response
+
+    def _call(self, route: routes.Route, request: web.Request) -> Call:
         if not (certificate := _certificate(request.transport)):
             raise ConnectionError("the caller has gone")
         if (held := _holder(certificate, *self._roots)) is None:
@@ -130,6 +145,12 @@ class Authoriser:
             raise Denied(
                 403, f"This needs the role {allowed}; {held.identity.name}'s is {held.identity.role}."
             )
+        return Call(request, held, certificate)
+
+    async def _admit(
+        self, route: routes.Route, call: Call, handler: Handler | None = None
+    ) -> web.StreamResponse:
+        request, held, (own_handler, sync_first) = call.request, call.held, self._handlers[route]
         if route not in _UNMARKED:
             await self._record.all_restated()
         if sync_first:
@@ -139,11 +160,15 @@ class Authoriser:
                 raise ConnectionError("the caller has gone")
         self._require_standing(held)
         if route not in _UNMARKED:
-            await self._marks.check(request.headers.get(api.MARK_HEADER))
+            await self._marks.check(call.mark)
             await self._renewer.note(held)
-        call = Call(request, held, certificate)
+        if route is routes.POLL:
+            with suppress(Unavailable):
+                await self._network.note_certificate(held)
         call.check_query(route)
-        reply = await self._unless_in_doubt(route, handler, call)
+        reply = await self._unless_in_doubt(route, handler or own_handler, call)
+        if isinstance(reply, web.WebSocketResponse):
+            return reply
         self._require_standing(held)
         response = reply if isinstance(reply, web.StreamResponse) else message(reply or api.Done())
         if route not in _UNMARKED and (mark := self._marks.latest()):
@@ -164,7 +189,7 @@ class Authoriser:
     async def _unless_in_doubt(self, route: routes.Route, handler: Handler, call: Call) -> Any:
         if not (route in _ALWAYS_SERVED or (call.caller.role == "site" and route in _ALWAYS_SERVED_TO_SITES)):
             self._restores.require_revocations()
-        is_marked = api.MARK_HEADER in call.request.headers
+        is_marked = call.mark is not None
         if route in _UNMARKED or not await self._cold_start.is_in_doubt(call.caller, is_marked=is_marked):
             return await handler(call)
         if route in _LASTING:

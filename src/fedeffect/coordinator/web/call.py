@@ -16,6 +16,7 @@ from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.identity.pki import Credential, Identity
 from fedeffect.study.spelling import unknown
 from fedeffect.wire import api, routes
+from fedeffect.wire.stream import Ask
 
 T = TypeVar("T")
 
@@ -33,6 +34,8 @@ class Call:
     held: Credential
     certificate: bytes
     """The caller's, in DER."""
+    ask: Ask | None = None
+    """If it came on a stream. `request` is then the one that opened the stream."""
 
     @property
     def caller(self) -> Identity:
@@ -44,8 +47,13 @@ class Call:
 
     @property
     def round(self) -> RoundKey:
-        components = self.request.match_info
-        return RoundKey(self.study, _convert("round", components["round"], api.Count), components["request"])
+        parts = self.ask.parts if self.ask else self.request.match_info
+        number = _convert("round", parts.get("round", ""), api.Count)
+        return RoundKey(parts.get("study", ""), number, parts.get("request", ""))
+
+    @property
+    def mark(self) -> str | None:
+        return self.ask.mark or None if self.ask else self.request.headers.get(api.MARK_HEADER)
 
     @property
     def takes_gzip(self) -> bool:
@@ -64,11 +72,14 @@ class Call:
         return self.caller.role not in ("site", "coordinator")
 
     def query(self, name: str, default: Any = None) -> Any:
-        text = self.request.query.get(name)
+        text = (self.ask.query if self.ask else self.request.query).get(name)
         return default if text is None else _convert(name, text, routes.QUERY[name][0])
 
     async def upload(self) -> AsyncIterator[bytes]:
         """The body, as it arrives. A connection that falls silent is cut, so no answer waits on it either."""
+        if self.ask:
+            yield self.ask.body
+            return
         content = self.request.content
         while not content.at_eof():
             try:

@@ -4,13 +4,14 @@ import asyncio
 import gzip
 import secrets
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from contextlib import suppress
+from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import BinaryIO
 
 from aiohttp import web
-from msgspec import DecodeError
 from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
@@ -24,16 +25,17 @@ from fedeffect.coordinator.services.results import Pieces, Results
 from fedeffect.coordinator.services.studies import StudyLookup
 from fedeffect.coordinator.waiting import now
 from fedeffect.coordinator.web.call import FILE, GZIP, JSON, SLICE_BYTES, Call, Handler, content
+from fedeffect.coordinator.web.home_end import Guard, HomeEnd, take_refusal, take_summary
 from fedeffect.coordinator.web.metrics import Metrics
 from fedeffect.coordinator.web.send_window import SendWindow
 from fedeffect.identity.addresses import Network
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api, dictionary_api, network_api, routes, site_api, study_api
-from fedeffect.wire.committee import Parcel
 from fedeffect.wire.decisions import Exchange, Exchanged
+from fedeffect.wire.stream import PIECE_BYTES
 
 CARRIED_REQUESTS, CARRIED_BYTES, CARRYING_S = 8, 512 << 10, 0.2
-"""Limits on the requests that a poll's answer carries. A poll is also a heartbeat, so its answer stays small,
+"""Limits on the requests that go with a site's work. That is also a heartbeat, so it stays small,
 and waits little for a file. These and the sizes below are judgements."""
 UNCOUNTED_BYTES = 4 << 10  # an answer this small bypasses the send window
 COMPRESSED_BYTES = 16 << 20  # the cache of compressed results
@@ -58,7 +60,7 @@ class Handlers:
         self._record, self._book, self._send_window = record, book, SendWindow()
         self._compressed: AsyncCache[bytes] = AsyncCache(COMPRESSED_BYTES, len)
         self._series, self._restores = coordinator.series, coordinator.restores
-        self._renewer = renewer
+        self._renewer, self._coordinator = renewer, coordinator
         self._dictionary = coordinator.dictionary
         self._components, self._results, self._metrics, self._scratch = (
             coordinator.components,
@@ -98,8 +100,8 @@ class Handlers:
             routes.ENQUIRE: self._enquire,
             routes.REQUEST: self._request,
             routes.COMMITTEE: lambda _: self._components.seats.latest(),
-            routes.SUMMARY: self._summary,
-            routes.REFUSE: self._refuse,
+            routes.SUMMARY: partial(take_summary, self._sites),
+            routes.REFUSE: partial(take_refusal, self._sites),
             routes.WITHDRAW: self._withdraw,
             routes.SUBMIT: self._submit,
             routes.SUBMIT_SERIES: self._submit_series,
@@ -128,27 +130,37 @@ class Handlers:
         return await self._sites.received(call.caller.name, await call.body(site_api.Enquiry))
 
     async def _poll(self, call: Call) -> site_api.Work:
-        """New tasks bring their requests along, which saves the site a round trip in every round.
-
-        A poll never queues for the link, though. If that is busy, the site asks for the request apart.
-        """
+        """Without a stream, as from a site of an earlier release."""
         poll = await call.body(site_api.Poll)
-        with suppress(Unavailable):
-            await self._network.note_certificate(call.held)
-        work = await self._sites.poll(call.caller.name, poll, call.query("kept_s", 0.0))
+        return await self._sites.poll(call.caller.name, poll, call.query("kept_s", 0.0))
+
+    async def stream(self, guard: Guard, call: Call) -> web.WebSocketResponse:
+        socket = web.WebSocketResponse(compress=False, max_msg_size=2 * PIECE_BYTES, timeout=0)
+        if not socket.can_prepare(call.request):
+            raise Denied(400, "This call must open a WebSocket.")
+        transport = call.request.transport
+        await socket.prepare(call.request)
+        try:
+            await HomeEnd(self._coordinator, guard, partial(self._carried, call), call, socket).run()
+        finally:
+            if transport is not None:
+                transport.abort()
+        return socket
+
+    async def _carried(self, call: Call, tasks: Collection[site_api.Task]) -> dict[str, bytes]:
+        """New tasks bring their requests along, which saves the site a round trip in every round."""
         if self._components.gossip.name in self._components.gossip.lagging():
-            return work  # the site is about to move, and will fetch them elsewhere
-        known, room = {(each.study, each.round) for each in poll.activity}, CARRIED_BYTES
-        fresh = [task for task in work.tasks if (task.study, task.round) not in known]
+            return {}  # the site is about to move, and will fetch them elsewhere
+        requests, room = {}, CARRIED_BYTES
         with suppress(Unavailable, MissingFile, TimeoutError):
             async with asyncio.timeout(CARRYING_S):
-                for task in fresh[:CARRIED_REQUESTS]:
+                for task in islice(tasks, CARRIED_REQUESTS):
                     if len(request := await self._results.compressed(task.request)) <= room:
-                        work.requests[task.request], room = request, room - len(request)
-        carried = 4 * (CARRIED_BYTES - room) // 3  # in base 64
-        if carried > UNCOUNTED_BYTES and not self._send_window.admit_now(call.request.transport, carried):
-            work.requests.clear()
-        return work
+                        requests[task.request], room = request, room - len(request)
+        if CARRIED_BYTES - room > UNCOUNTED_BYTES:
+            with self._components.presence.attending(call.caller.name, now()):
+                await self._send_window.admit(call.request.transport, CARRIED_BYTES - room)
+        return requests
 
     async def _request(self, call: Call) -> web.Response:
         digest = await self._sites.request(call.caller.name, call.round)
@@ -159,28 +171,6 @@ class Handlers:
         with self._components.presence.attending(call.caller.name, now()):
             await self._send_window.admit(call.request.transport, len(body))
         return content([body], headers)
-
-    async def _summary(self, call: Call) -> site_api.Receipt:
-        if (call.request.content_length or 0) > api.MAX_SUMMARY_BYTES:
-            raise Denied(413, f"The summary of {call.caller.name} is over {api.MAX_SUMMARY_BYTES >> 20} MiB.")
-        pin, computed_s = call.query("pin"), call.query("computed_s", 0.0)
-        return await self._sites.summarise(
-            call.caller.name,
-            call.round,
-            call.upload(),
-            pin,
-            computed_s,
-            _extract(call),
-            call.query("lease"),
-            _parcel(call),
-            call.query("stopgap"),
-        )
-
-    async def _refuse(self, call: Call) -> site_api.Receipt:
-        refusal = await call.body(site_api.Refusal)
-        return await self._sites.refuse(
-            call.caller.name, call.round, refusal, call.query("pin"), _extract(call), call.query("lease")
-        )
 
     async def _withdraw(self, call: Call) -> None:
         site = call.request.match_info["site"]
@@ -298,15 +288,3 @@ async def _download(file: BinaryIO) -> AsyncIterator[bytes]:
     with file:
         while chunk := await asyncio.to_thread(file.read, SLICE_BYTES):
             yield chunk
-
-
-def _parcel(call: Call) -> Parcel | None:
-    text = call.query("parcel")
-    try:
-        return Parcel.decode(text) if text else None
-    except (ValueError, DecodeError) as error:
-        raise Denied(400, f"The envelopes of {call.caller.name} are not well formed: {error}") from None
-
-
-def _extract(call: Call) -> site_api.Extract:
-    return site_api.Extract(table=call.query("table"), date=call.query("extract_date"))

@@ -19,10 +19,8 @@ from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.wire import routes, site_api
 from fedeffect.wire.committee import Committee
 from fedeffect.wire.dial import Dialler, Unreachable
+from fedeffect.wire.stream import ANSWERS_AT_ONCE
 
-ANSWERS_AT_ONCE = 2
-"""Uploads in flight. Each needs a connection, so with more, a slow coordinator is sent thousands of extra
-handshakes (journal/own-slowness.md)."""
 _LOOK_S = 0.04, 0.25
 """How often a call that is under way is checked again: one that tells of the table, sooner than it can be
 tried again, and any other."""
@@ -77,7 +75,11 @@ class Link:
                 await self._membership.agree()
             lease = await self._lease(envelope)
             query = {**envelope.query, "lease": lease}
-            call = asyncio.create_task(self._dialler.call(envelope.route, envelope.body, query, **parts))
+            call = asyncio.create_task(
+                self._dialler.poll(envelope.body)
+                if envelope.route is routes.POLL
+                else self._dialler.call(envelope.route, envelope.body, query, **parts)
+            )
             try:
                 while not (await asyncio.wait([call], timeout=_LOOK_S[envelope.policy is None]))[0]:
                     if await self._lease(envelope) != lease:
@@ -116,7 +118,7 @@ class Link:
         return self._committee
 
     async def request(self, task: site_api.Task, carried: bytes | None) -> bytes:
-        """The task's request, checked against its hash. `carried` is the copy that a poll brought, if any."""
+        """The task's request, checked against its hash. `carried` is the copy that came with it, if any."""
         body = site_api.unzipped(carried) or await self._dialler.fetch(routes.REQUEST, **_round(task))
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")
