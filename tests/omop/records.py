@@ -49,7 +49,8 @@ COLUMNS = {
     "observation_period": "person_id observation_period_start_date observation_period_end_date",
     "death": "person_id death_date",
     "drug_exposure": "person_id drug_concept_id drug_exposure_start_date drug_exposure_end_date days_supply",
-    "condition_occurrence": "person_id condition_concept_id condition_start_date",
+    "condition_occurrence": "person_id condition_concept_id condition_start_date "
+    "condition_status_concept_id condition_type_concept_id",
     "measurement": "person_id measurement_concept_id measurement_date value_as_number unit_concept_id "
     "value_as_concept_id",
     "procedure_occurrence": "person_id procedure_concept_id procedure_date",

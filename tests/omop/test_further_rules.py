@@ -54,7 +54,7 @@ def test_only_records_that_count_show_that_a_site_records_an_outcome(tmp_path):
     ("changes", "message"),
     [
         ({"concepts": {"bleed": {"include": [1], "during": "ulcr"}}}, "ulcer"),
-        ({"concepts": {"bleed": {"include": [1], "during": "bleed"}}}, "`during` of its own"),
+        ({"concepts": {"bleed": {"include": [1], "during": "bleed"}}}, "defined by itself"),
         ({"concepts": {"bleed": {"death": "during"}}}, "needs the key `during`"),
         ({"concepts": {"bleed": {"death": True, "during": "ulcer"}}}, 'Write death = "during"'),
         ({"concepts": {"target": {"include": [1], "death": True}}}, "can only be an outcome"),

@@ -7,7 +7,7 @@ import tomli_w
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import design_of
-from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.omop.sets import ConceptSet
 from fedeffect.study.parse import parse_study, read_study
 from fedeffect.study.series import parse_series
 from tests.omop.records import STUDY, date, study

@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedeffect.study.model import SiteChoice, StudyError
-from fedeffect.study.omop.sections import ConceptSet, as_set
+from fedeffect.study.omop.sets import ConceptSet, as_set
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.parse import parse_study, read_document
 from fedeffect.study.series import outcome_definition, parse_series

@@ -44,6 +44,7 @@ SECTIONS = {
         "coordinator": Entry("coordinator", "Run a coordinator; back it up and restore it."),
         "network": Entry("network", "Create a network, and admit or revoke its members."),
         "concepts": Entry("studies", "Find the ids of OMOP concepts by name."),
+        "episodes": Entry("episodes", "List what an ATLAS cohort definition finds in a hospital's tables."),
         "dictionary": Entry("dictionary", "Draft, publish and read what the columns mean."),
         "enrol": Entry("enrol", "Get or renew this machine's certificate."),
         "status": Entry("studies", "Show the health of the coordinators and the sites."),

@@ -12,7 +12,7 @@ from fedeffect.study.grammar import as_term, folded_condition, parse_condition
 from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import SiteChoice, Study, StudyError
 from fedeffect.study.omop.lowering import with_implied_keys
-from fedeffect.study.omop.sections import ConceptSet, as_set
+from fedeffect.study.omop.sets import Cohort, ConceptSet, With, Without, as_set
 from fedeffect.study.screens import Document
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert
@@ -127,13 +127,13 @@ def with_outcome(base: Document, outcome: Document) -> Document:
 
 def whole_set(keys: Document) -> dict[str, Any]:
     """The change that leaves a concept set with just these keys."""
-    return {**dict.fromkeys(ConceptSet.__struct_fields__, REMOVED), **keys}
+    return {**dict.fromkeys(ConceptSet.__struct_encode_fields__, REMOVED), **keys}
 
 
 def _defined_anew(base: Document, name: str, given: object) -> object:
     if not isinstance(given, dict):
         return given
-    if given.keys() & _ID_KEYS:
+    if given.keys() & {*_ID_KEYS, "of", "atlas", "cohort"}:
         return whole_set(given)
     if given.get("death") and fold(name) in map(fold, table_in(base, "concepts")):
         raise StudyError(
@@ -154,7 +154,7 @@ def _merged(base: Document, changes: Document, kind: inspect.Type) -> dict[str, 
         is_known = bool(options) if isinstance(kind, inspect.StructType) else key in base
         if is_known and (value in (REMOVED, None) or (value == {} and isinstance(table, inspect.DictType))):
             merged.pop(key, None)
-        elif table and isinstance(value, dict):
+        elif table and isinstance(value, dict) and getattr(table, "cls", None) not in (Cohort, With, Without):
             old = base.get(key) or {}
             if old and not value:
                 raise StudyError(f'`{key} = {{}}` changes nothing. To take it away, write `{key} = ""`.')
@@ -172,7 +172,7 @@ def _entry(base: Document, key: str, kind: inspect.Type) -> tuple[str, Sequence[
         types = [kind.value_type]
     else:
         assert isinstance(kind, inspect.StructType)
-        types = [field.type for field in kind.fields if field.name == key]
+        types = [field.type for field in kind.fields if field.encode_name == key]
     return key, [option for each in types for option in getattr(each, "types", [each])]
 
 

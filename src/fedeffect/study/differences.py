@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from fedeffect.study.model import Study
-from fedeffect.study.omop.sections import as_set, set_in_words
+from fedeffect.study.omop.sets import as_set, set_in_words
 from fedeffect.study.spelling import some_of
 from fedeffect.study.writing import unlowered
 

@@ -6,8 +6,10 @@ from msgspec import UNSET, Struct, UnsetType, field, structs
 
 from fedeffect.designs.proxies.section import Proxies
 from fedeffect.designs.section import Section
+from fedeffect.study.errors import StudyError as StudyError
 from fedeffect.study.intake import COMPILED, STORED, Intake
-from fedeffect.study.omop.sections import ConceptIds, ConceptSet, Entry, Lookback, NewUsers
+from fedeffect.study.omop.sections import ConceptIds, Entry, Lookback, NewUsers
+from fedeffect.study.omop.sets import ConceptSet
 
 LONGEST_HORIZON = 1e60  # its fourth power, which the combiner needs, is still finite
 LARGEST_OUTCOME = 1e18
@@ -17,10 +19,6 @@ IDENTIFIER = "patient_id"
 
 OutcomeType = Literal["binary", "continuous", "survival"]
 Estimand = Literal["ate", "att", "overlap"]
-
-
-class StudyError(ValueError):
-    """A study that cannot be run as written. The message names the cause."""
 
 
 class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -20,8 +20,8 @@ from fedeffect.study.model import (
     Study,
     StudyError,
 )
-from fedeffect.study.omop.atlas import with_exported_sets
 from fedeffect.study.omop.checks import check_design_columns
+from fedeffect.study.omop.exports import with_exported_sets
 from fedeffect.study.omop.lowering import lowered, with_implied_keys
 from fedeffect.study.roles import (
     check_conditions,

@@ -21,7 +21,7 @@ from fedeffect.study.model import Study, StudyError, Terms
 from fedeffect.study.omop.checks import unused_sets, without_others_sets
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.measures import measures_behind
-from fedeffect.study.omop.sections import set_in_words
+from fedeffect.study.omop.sets import as_set, set_in_words
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.pair import Pair
 from fedeffect.study.parse import MAX_NAME_LENGTH, MAX_NOISE, MAX_TITLE_LENGTH, check_placed, parse_member
@@ -227,9 +227,9 @@ def _defining(study: Study, outcome: Document) -> set[tuple[str, object]]:
         design = design_of(study)
         own = {*map(fold, table_in(outcome, "concepts"))}
         for name in own & design.with_settings(design.outcomes):
-            concepts = design.concepts[name]
+            concepts = as_set((study.concepts or {})[name])
             keys = msgspec.to_builtins(concepts) | {"include": concepts.included}
-            found |= {(f"concepts.{name}.{key}", value) for key, value in keys.items()}
+            found |= {(f"concepts.{name}.{key}", msgspec.json.encode(value)) for key, value in keys.items()}
     return found
 
 
@@ -292,7 +292,7 @@ def outcome_definition(study: Study) -> str:
         read = measures_behind(study, study.outcome, is_number=study.outcome_type == "continuous")
         return "; ".join(_measure_definition(study, name) for name in read)
     if study.is_omop:
-        return f"concepts {set_in_words(design_of(study).concepts[study.outcome], str)}"
+        return f"concepts {set_in_words(as_set((study.concepts or {})[study.outcome]), str)}"
     main = structs.replace(study.question(), secondary_outcomes=UNSET)
     behind = {name for role, name in reads(main) if role == "outcome"}
     return "; ".join(

@@ -48,6 +48,8 @@ def convert(document: object, model: type[T], error: type[Exception]) -> T:
         return msgspec.convert(document, model)
     except msgspec.ValidationError as cause:
         raise error(f"{cause}.".replace("`$.", "`").replace("Object missing", "Missing")) from None
+    except RecursionError:
+        raise error("It is nested too deeply.") from None
 
 
 def read_settings(path: Path, model: type[T], error: type[Exception]) -> T:
@@ -74,6 +76,8 @@ def _misspelling(value: object, expected: inspect.Type, path: str, model: type) 
         return None if value in expected.values else unknown(path, value, map(str, expected.values))
     elif isinstance(expected, inspect.DictType) and isinstance(value, dict):
         inner = [(item, expected.value_type, f"{path}.{key}") for key, item in value.items()]
+    elif isinstance(expected, inspect.VarTupleType) and isinstance(expected.item_type, inspect.StructType):
+        inner = [(item, expected.item_type, path) for item in value] if isinstance(value, list) else []
     elif isinstance(expected, inspect.StructType) and isinstance(value, dict):
         fields = {field.encode_name: field.type for field in expected.fields}
         for key, item in value.items():

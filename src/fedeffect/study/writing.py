@@ -10,6 +10,7 @@ from fedeffect.study.grammar import and_terms, renamed
 from fedeffect.study.model import Study
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.sets import ConceptSet
 from fedeffect.study.parse import folded
 
 
@@ -49,7 +50,7 @@ def unlowered(study: Study) -> Study:
 def _without_defaults(value: Any) -> Any:
     if isinstance(value, dict):
         return {name: _without_defaults(each) for name, each in value.items()}
-    if not isinstance(value, Struct):
+    if not isinstance(value, Struct) or isinstance(value, ConceptSet):  # which leaves out its own
         return msgspec.to_builtins(value, builtin_types=[datetime.date])
     written = {}
     for field in structs.fields(value):

@@ -22,7 +22,7 @@ from fedeffect.study.omop.columns import days_to
 from fedeffect.study.omop.design import design_of, outcomes_of
 from fedeffect.study.omop.events import TABLES, CohortTable, Doubt, Events, Provenance
 from fedeffect.study.omop.reasons import REASONS, in_words
-from fedeffect.study.omop.sections import as_set
+from fedeffect.study.omop.sets import as_set
 from fedeffect.study.other_outcomes import only_for_other_outcomes
 from fedeffect.study.roles import Role, uses
 
@@ -128,9 +128,14 @@ def _lost(header: Header, stated: Provenance, limits: Limits) -> dict[tuple[str 
         if setting and doubt.reason in ("other visits", "unmapped visits", "blank ends"):
             cause = f"it counts only during {setting!r}, and {cause}"
         causes.setdefault((doubt.concept_set, doubt.column), cause)
-    for name, concepts in design_of(header.question).concepts.items() if causes else ():
-        if concepts.during and (outer := causes.get((concepts.during, None))):
-            causes.setdefault((name, None), f"it counts only during {concepts.during!r}, and {outer}")
+    if not causes:
+        return causes
+    design = design_of(header.question)
+    for name in design.named:
+        for other in sorted(design.with_settings([name]) - {name}):
+            if inner := causes.get((other, None)):
+                link = "counts only during" if other == design.concepts[name].during else "rests on"
+                causes.setdefault((name, None), f"it {link} {other!r}, and {inner}")
     return causes
 
 

@@ -121,12 +121,18 @@ _CONCEPTS = Field(
         Field("exclude_only", "Less these, without descendants"),
         Field("results", "A test counts only with these results"),
         Field("ignored_results", "Other results, which are known not to count"),
+        Field("of", "Or: the episodes of this other set"),
+        Field("atlas", "Or: a cohort or concept set from ATLAS", "Paste the JSON that ATLAS exports."),
+        Field("value", "A test counts only with such a value", "Such as < 15, or between 3 and 5."),
+        Field("unit", "Concept id of that value's unit"),
+        Field("position", "Position of a diagnosis", labels={"primary": "Only the primary one"}),
         Field("during", "Only during this other set"),
         Field(
             "gap_days",
             "Join records into one episode across gaps of",
             "In days. With 0, transfers make one stay.",
         ),
+        Field("min_days", "Only episodes that last at least", "In days."),
         Field("next", "Or: the next episode of the entry event's set", "Its name, as for a readmission."),
         Field(
             "death", "Death counts too", labels={"false": "No", "true": "Yes", "during": "During that set"}

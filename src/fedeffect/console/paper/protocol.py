@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from fedeffect.console.wording import POPULATIONS, bounds, coverage_rule, row_limit
 from fedeffect.study.model import Study
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.sections import as_set, set_in_words
+from fedeffect.study.omop.sets import as_set, set_in_words
 from fedeffect.study.omop.wording import design_by_component
 from fedeffect.study.terms import terms_of
 

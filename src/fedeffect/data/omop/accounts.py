@@ -16,6 +16,8 @@ from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved, names_of
 from fedeffect.dictionary.fillers import MOST_MISREAD, codes_among, has_pile_of_zeros
+from fedeffect.study.omop.criteria.base import Read, added, through_origins
+from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Doubt, Home
 from fedeffect.study.omop.reasons import REASONS
@@ -34,7 +36,7 @@ _COUNTED_AS = {
     "unclosed visits": "unended records",
     _READ_ELSEWHERE: "other units",
 }
-_OFTEN_SOUND = ("unended records", "blank ends", "blank values")
+_OFTEN_SOUND = ("unended records", "blank ends", "blank values", "blank positions")
 """Sound tables have many of these, so a site may have more than a harmless share. Results then warn."""
 _ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
 _MANY_ROUGH = 0.25  # of a set's dates, where chance gives under a tenth
@@ -62,8 +64,27 @@ class Reading(NamedTuple):
     column: str | None = None
     lookback: Lookback | None = None
 
+    @property
+    def source(self) -> str:
+        """The set whose records are counted."""
+        return self.lookback.concepts if self.lookback else self.concept_set
+
 
 def readings(design: Design, names: Collection[str]) -> Iterator[Reading]:
+    """Each is followed by those of the other sets that it rests on, whose `lookback` names them."""
+    for own in _own_readings(design, [name for name in names if not is_helper(name)]):
+        yield own
+        reads = design.definitions.reads(own.concept_set)
+        if own.lookback and own.lookback.take in ("count", "days"):
+            reads += (*through_origins(Read(take=own.lookback.take), reads),)
+        elif own.days is None and own.concept_set in design.timed:
+            reads += (*through_origins(Read(take="days"), reads),)
+        for read in reads:  # a doubt about a setting is already one about each record that it may cover
+            if read.concepts not in ("", own.concept_set) and read.role not in ("setting", "exit"):
+                yield Reading(own.concept_set, own.days and added(own.days, read.days), own.column, read)
+
+
+def _own_readings(design: Design, names: Collection[str]) -> Iterator[Reading]:
     for name in names:
         yield Reading(name, None)
         if name in design.outcomes or name in design.censoring:
@@ -88,14 +109,18 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
         WHERE domain IS NOT NULL AND is_undated(day)"""
     )
     _doubt_rough_dates(engine, design)
-    read = [*readings(design, resolved.members)]
+    read = [
+        each for each in readings(design, resolved.members) if each.source not in design.definitions.codesets
+    ]
     _put_readings(engine, design, read)
     for at, reason, is_missed, patients, used, example in engine.rows(
         f"""WITH entries AS (
             SELECT id, person, day, coalesce(reason = 'codes for unknown', true) AS is_used,
                 reason, NOT is_used AS is_missed, unit AS example
             FROM (
-                SELECT id, person, day, unit, CASE WHEN is_valued = 0 THEN NULL
+                SELECT id, person, day, unit, CASE
+                    WHEN is_ranked = 1 AND position IS NULL THEN 'blank positions'
+                    WHEN is_valued = 0 THEN NULL
                     WHEN value IS NULL THEN 'blank values'
                     WHEN (id, unit) NOT IN (SELECT id, unit FROM units) THEN 'other units'
                     WHEN (id, unit) NOT IN (SELECT id, unit FROM units WHERE is_own = 1)
@@ -103,7 +128,7 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
                     WHEN (id, unit, value) IN (SELECT id, unit, value FROM codes) THEN 'codes for unknown'
                 END AS reason
                 FROM matches JOIN readings USING (place)
-                WHERE is_valued = 1 OR place IN (SELECT place FROM doubts)
+                WHERE is_valued = 1 OR is_ranked = 1 OR place IN (SELECT place FROM doubts)
             )
             UNION ALL SELECT id, person, day, day IS NULL, reason::VARCHAR,
                 is_missed AND reason <> 'undated records', example
@@ -166,11 +191,12 @@ def _bears_on(design: Design, reading: Reading, reason: str, is_missed: bool) ->
     name = reading.concept_set
     if reason in _OF_ANY_DAY:
         return reading.days is None
+    is_read = reading.days is not None or name in (*design.arms, *design.outcomes, *design.censoring)
     if reason in _OF_LENGTH and not is_missed:
         if reading.lookback:
-            return reading.lookback.take == "days"
+            return reading.lookback.take == "days" and is_read
         return reading.days is None and name in design.timed
-    return reading.days is not None or name in (*design.arms, *design.outcomes, *design.censoring)
+    return is_read
 
 
 def _share_of(reason: str, is_missed: bool) -> float | None:
@@ -190,11 +216,14 @@ def _put_readings(engine: Engine, design: Design, read: list[Reading]) -> None:
         "readings",
         {
             "id": range(len(read)),
-            "place": [places[each.concept_set] for each in read],
+            "place": [places[each.source] for each in read],
             "first_day": [each.days[0] if each.days else 0 for each in read],
             "last_day": [each.days[1] if each.days else 0 for each in read],
             "is_whole": [each.days is None for each in read],
             "is_counted": [bool(each.lookback and each.lookback.take == "count") for each in read],
+            "is_ranked": [
+                isinstance(each.lookback, Read) and "position" in each.lookback.fields for each in read
+            ],
             "is_valued": [at in valued for at in range(len(read))],
         },
     )
@@ -219,6 +248,7 @@ def _in_other_units(design: Design, reading: Reading) -> dict[str, Lookback]:
         column: each
         for column, each in design.lookbacks.items()
         if design.concepts[each.concepts] == design.concepts[reading.concept_set]
+        and reading.source == reading.concept_set
         and each.units.keys() - own.keys()
     }
 
@@ -235,18 +265,20 @@ def _codes(engine: Engine, place: int, unit: int) -> list[float]:
 
 def count_in_database(design: Design, resolved: Resolved) -> Iterator[Count]:
     """What shows only in the whole database, or is surer there than in a small cohort."""
-    for name, tally in resolved.tallies.items():
+    read = [*readings(design, resolved.members)]
+    for name, source in dict.fromkeys((each.concept_set, each.source) for each in read):
+        tally = resolved.tallies[source]
         yield Count("undated records", name, tally.undated, tally.patients)
         other = design.outcomes[0] if name in design.openers else design.arms[0]
         like = resolved.tallies[other] if len(resolved.members[other]) else resolved.deaths
         yield Count("records of nobody", name, tally.unjoined(like), tally.patients)
-        if design.concepts[name].results:
+        if design.concepts[source].results:
             yield Count("blank results", name, tally.resultless, tally.patients)
-    for reading in readings(design, resolved.members):
-        name, tally = reading.concept_set, resolved.tallies[reading.concept_set]
+    for reading in read:
+        name, tally = reading.concept_set, resolved.tallies[reading.source]
         if reading.days is None and name not in design.arms:
             continue
-        for domain in tally.homes or sorted(resolved.domains[name]):
+        for domain in tally.homes or sorted(resolved.domains[reading.source]):
             people, retired = resolved.unplaced.get(domain, (0, 0))
             yield Count("retired concepts", name, retired, tally.patients + retired, reading.column)
             yield Count("unplaced concepts", name, people, tally.patients + people, reading.column)

@@ -20,8 +20,8 @@ from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.timeline import look_over
+from fedeffect.data.omop.unread import count_unread
 from fedeffect.data.sources.source import Source
-from fedeffect.exact.message import sha256
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
@@ -52,6 +52,7 @@ def compile_cohort(
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
         find_other_matches(engine, tables, design, resolved, EXPOSED)
         counts = [
+            *count_unread(engine, design, resolved),
             *look_over(engine, tables, design, resolved),
             *accounts.count_in_database(design, resolved),
             *accounts.count_doubts(engine, design, resolved),
@@ -71,8 +72,8 @@ def compile_cohort(
         provenance = Provenance(
             vocabulary=vocabulary_version,
             release=release,
-            set_hashes={name: _hash(ids) for name, ids in resolved.members.items()},
-            set_patients=struck,
+            set_hashes=resolved.hashes,
+            set_patients={name: struck[name] for name in design.named},
             measurement_names=_measurement_names(engine, tables, sparse),
             unmapped=records.unmapped(engine),
             people=records.people(engine, tables),
@@ -84,7 +85,7 @@ def compile_cohort(
             has_outage=has_outage,
             barred_hashes=tuple(concept_hashes(np.array(access.barred, np.int64)).tolist()),
             homes=tuple(accounts.find_homes(design, resolved, struck)),
-            set_people={name: people for name, (people, _) in recorded.items()},
+            set_people={name: recorded[name][0] for name in design.named},
             doubts=doubts,
             accepts_scales="other scales" in source.accept,
             local_names=resolved.local_names,
@@ -116,11 +117,6 @@ def _measurement_names(engine: Engine, tables: Tables, stored: Iterable[str]) ->
             in_unit = f" ({names.get(unit) or f'unit {unit}'})" if unit else ""
             found[column] = names[concept][:_LONGEST_NAME] + in_unit
     return found
-
-
-def _hash(ids: NDArray[Any]) -> int:
-    """Never 0, which stands for a set that cannot be used."""
-    return int(sha256(ids.tobytes())[:14], 16) + 1
 
 
 def _write_sparse(engine: Engine, design: Design, path: Path) -> dict[str, tuple[int, int]]:

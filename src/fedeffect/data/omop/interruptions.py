@@ -38,7 +38,7 @@ def note_outages(
     follows_arms = design.entry or (design.new_users and design.new_users.on_treatment)
     after = _tables_of(design, resolved, [main, *design.censoring, *(design.arms if follows_arms else ())])
     idle = {*others, *(design.index.excluded_covariates or ())} - {main, *design.arms}
-    before = _tables_of(design, resolved, design.concepts.keys() - idle) - {cdm.DEATH.name}
+    before = _tables_of(design, resolved, {*design.named} - idle) - {cdm.DEATH.name}
     history = {cdm.EVENTS[domain].name: domain for domain in access.domains}
     of_others = {name: _tables_of(design, resolved, [name]) - after for name in others}
     left = Interruptions({name: [] for name in others}, set())
@@ -70,7 +70,7 @@ def _tables_of(design: Design, resolved: Resolved, names: Iterable[str]) -> set[
         found |= {
             cdm.EVENTS[domain].name for domain in resolved.tallies[name].homes or resolved.domains[name]
         }
-        if design.concepts[name].death:
+        if design.definitions.reads_deaths(name):
             found.add(cdm.DEATH.name)
     return found
 

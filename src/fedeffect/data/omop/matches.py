@@ -2,7 +2,7 @@
 
 It leaves two tables.
 
-- `matches (place, person, concept, day, last_day, domain, value, unit)` has the records that are used. A
+- `matches (place, person, concept, day, last_day, domain, value, unit, position)` has each set's episodes. A
   death has no concept or domain.
 - `doubts (place, person, day, last_day, reason, is_missed, example)` has those that `accounts` weighs. One
   that `is_missed` is not among the matches, though it may belong there. Any other is read in a way that may
@@ -11,13 +11,18 @@ It leaves two tables.
 
 from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
 from fedeffect.data.omop import cdm, near, stays
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.episodes import EPISODE, SiteScope, site_scope
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.manifest import Problem, Unusable
 from fedeffect.data.omop.standard import records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
+from fedeffect.study.omop.criteria.base import query_of
+from fedeffect.study.omop.criteria.filters import PRIMARY, SECONDARY
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 from fedeffect.study.omop.reasons import REASONS
@@ -37,6 +42,14 @@ _HAS_END: dict[Domain, str] = {
     "visit": "coalesce(last_day >= day, false)",
 }
 _STAY_DAYS = 14  # that a stay may have lasted if its end is not known; a judgement
+_PRIMARY_STATUSES, _SECONDARY_STATUSES = "BETWEEN 32901 AND 32904", "BETWEEN 32907 AND 32910"
+_PRIMARY_TYPES = (
+    "38000183, 38000184, 38000199, 38000200, 38000215, 38000230, 44786627, 44786628, 45756835, 45756843"
+)
+"""Primary and first positions, as tables made before 2020 give them."""
+_POSITION = f"""CASE WHEN status {_PRIMARY_STATUSES} OR type IN ({_PRIMARY_TYPES}) THEN {PRIMARY}
+    WHEN status {_SECONDARY_STATUSES} OR type BETWEEN 38000185 AND 38000244 OR type = 44786629
+    THEN {SECONDARY} END"""
 _DRUG, _VISIT = DOMAINS.index("drug"), DOMAINS.index("visit")
 
 
@@ -46,7 +59,7 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
     engine.run(
         f"""CREATE TEMP TABLE matches (
             place SMALLINT, person BIGINT, concept BIGINT, day INTEGER, last_day BIGINT, domain UTINYINT,
-            value FLOAT, unit BIGINT
+            value FLOAT, unit BIGINT, position UTINYINT
         );
         CREATE TEMP TABLE doubts (
             place SMALLINT, person BIGINT, day INTEGER, last_day BIGINT, reason ENUM ({reasons}),
@@ -55,29 +68,30 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
     )
     near.other_visits(engine, tables, design, resolved)
     names = _early(design, resolved)
-    _add(engine, tables, design, resolved, names, None)
-    _add_deaths(engine, tables, design, [name for name in names if design.concepts[name].death == "during"])
-    stays.merge_episodes(engine, design, [name for name in names if not design.concepts[name].during])
-    _keep_during(engine, design)
-    stays.merge_episodes(engine, design, [name for name in names if design.concepts[name].during])
-    _add_deaths(engine, tables, design, [name for name in names if design.concepts[name].death is True])
+    sets, definitions = design.concepts, design.definitions
+    listing = [name for name in names if not (sets[name].is_derived or name in definitions.codesets)]
+    _add(engine, tables, design, resolved, listing, None)
+    with site_scope(engine, tables, definitions, names) as scope:
+        for name in (name for name in definitions.ordered if name in names and not sets[name].is_plain):
+            _refine(engine, scope, design, name)
 
 
 def find_other_matches(
     engine: Engine, tables: Tables, design: Design, resolved: Resolved, people: Among
 ) -> None:
     """For the remaining sets, among these people alone."""
-    _add(engine, tables, design, resolved, resolved.members.keys() - _early(design, resolved), people)
+    names = resolved.members.keys() - _early(design, resolved) - design.definitions.codesets.keys()
+    _add(engine, tables, design, resolved, names, people)
     stays.drop_transfers(engine, design, resolved)
 
 
 def _early(design: Design, resolved: Resolved) -> set[str]:
     names = {*design.arms, *design.qualified, *design.censoring, *_lasting(design, resolved)}
-    return names - resolved.problems.keys()
+    return design.with_settings(names - resolved.problems.keys())
 
 
 def _lasting(design: Design, resolved: Resolved) -> set[str]:
-    return design.lasting.union(stays.stay_sets(design, resolved))
+    return design.lasting | design.definitions.with_origins(stays.stay_sets(design, resolved))
 
 
 def in_sets(design: Design, names: Iterable[str]) -> str:
@@ -110,17 +124,19 @@ def _add(
             SELECT *, 0::BIGINT AS result, true AS has_end, NULL::VARCHAR AS missed FROM matches LIMIT 0"""
     )
     lasting = _lasting(design, resolved)
+    is_ranked = any(each.position for each in design.concepts.values())
     for domain in resolved.domains_of(names):
         table = cdm.EVENTS[domain]
         lasts = domain in _LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
         rows = records_of(tables, domain, people or Among("concept", "SELECT concept FROM sought"))
         last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
         result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
+        position = _POSITION if domain == "condition" and is_ranked else "NULL"
         is_near = f"reason = 'other visits' OR {near.IS_LONG}" if domain == "visit" else "false"
         engine.run(
             f"""INSERT INTO found
-            SELECT place, person, concept, day, {last_day}, $domain, {value_and_unit(table)}, {result},
-                {has_end}, reason
+            SELECT place, person, concept, day, {last_day}, $domain, {value_and_unit(table)}, {position},
+                {result}, {has_end}, reason
             FROM {rows} JOIN sought USING (concept)
             WHERE (reason IS NULL OR {is_near})
                 AND person {f"IN ({people.query})" if people else "NOTNULL"}""",
@@ -131,7 +147,7 @@ def _add(
             raise Unusable(Problem(f"The site's column {fault_of(table, 'last_day')}"))
     for name in sorted(name for name in names if design.concepts[name].results):
         _judge_results(engine, tables, design, name)
-    if outcomes := {*design.outcomes}.intersection(names).difference(lasting):
+    if outcomes := design.definitions.with_origins(design.outcomes).intersection(names).difference(lasting):
         _miss_posthumous(engine, tables, in_sets(design, outcomes))
     engine.run(
         """INSERT INTO matches SELECT * EXCLUDE (result, has_end, missed) FROM found
@@ -199,29 +215,39 @@ def _deaths(tables: Tables) -> str:
     return f"(SELECT person, min(day) AS death FROM {tables.read(cdm.DEATH)} GROUP BY person)"
 
 
-def _add_deaths(engine: Engine, tables: Tables, design: Design, names: list[str]) -> None:
-    if names:
-        engine.run(
-            f"""INSERT INTO matches (place, person, day, last_day)
-            SELECT unnest($places), person, death, death FROM {_deaths(tables)} WHERE death IS NOT NULL""",
-            places=design.places(names),
-        )
+def _refine(engine: Engine, scope: SiteScope, design: Design, name: str) -> None:
+    """Puts a set's episodes in place of its records."""
+    concepts, place = design.concepts[name], scope.places[name]
+    if concepts.during:
+        _doubt_uncovered(engine, scope, design, name)
+    episodes = query_of(concepts.criteria(name), scope)
+    if concepts.is_derived:
+        engine.run(f"INSERT INTO matches SELECT {place}, {EPISODE} FROM {episodes}")
+        return
+    engine.run(
+        f"""CREATE TEMP TABLE refined AS SELECT {EPISODE} FROM {episodes};
+        DELETE FROM matches WHERE place = {place};
+        INSERT INTO matches SELECT {place}, * FROM refined;
+        DROP TABLE refined"""
+    )
 
 
-def _keep_during(engine: Engine, design: Design) -> None:
-    """A record that only a doubtful one of the other set covers is missed, for that one's reason."""
-    for outer in sorted({each.during for each in design.concepts.values() if each.during}):
-        inner = in_sets(design, (name for name, each in design.concepts.items() if each.during == outer))
-        covers = "own.person = spans.person AND own.day BETWEEN spans.day AND spans.last_day"
-        outside = f"""(SELECT rowid AS id, place, person, day FROM {{}} WHERE {inner} AND day IS NOT NULL) own
-            ANTI JOIN (FROM matches WHERE {in_sets(design, [outer])}) spans ON {covers}"""
-        engine.run(
-            f"""DELETE FROM doubts WHERE rowid IN (SELECT id FROM {outside.format("doubts")});
-            CREATE TEMP TABLE outside AS SELECT own.* FROM {outside.format("matches")};
-            INSERT INTO doubts SELECT own.place, own.person, own.day, own.day,
-                CASE WHEN is_undated(own.day) THEN 'undated records' ELSE reason END, true, example
-            FROM outside own LEFT JOIN (FROM doubts WHERE {in_sets(design, [outer])}) spans ON {covers}
-            WHERE is_undated(own.day) OR reason IS NOT NULL;
-            DELETE FROM matches WHERE rowid IN (SELECT id FROM outside);
-            DROP TABLE outside"""
-        )
+def _doubt_uncovered(engine: Engine, scope: SiteScope, design: Design, name: str) -> None:
+    """A record that only a doubtful one of the set `during` which it counts would cover is missed."""
+    concepts, place = design.concepts[name], scope.places[name]
+    outer, has_deaths = in_sets(design, [concepts.during or ""]), concepts.death == "during"
+    loose = replace(
+        concepts, during=None, gap_days=None, min_days=None, with_=(), without=(), death=has_deaths
+    )
+    covers = "own.person = {0}.person AND own.day BETWEEN {0}.day AND {0}.last_day"
+    outside = f"own ANTI JOIN (FROM matches WHERE {outer}) sure ON {covers.format('sure')}"
+    engine.run(
+        f"""DELETE FROM doubts WHERE rowid IN (
+            SELECT id FROM (SELECT rowid AS id, * FROM doubts WHERE place = {place} AND day NOTNULL) {outside}
+        );
+        INSERT INTO doubts SELECT {place}, own.person, own.day, own.day,
+            CASE WHEN is_undated(own.day) THEN 'undated records' ELSE reason END, true, example
+        FROM {query_of(loose.criteria(name), scope)} {outside}
+            LEFT JOIN (FROM doubts WHERE {outer}) spans ON {covers.format("spans")}
+        WHERE is_undated(own.day) OR reason IS NOT NULL"""
+    )

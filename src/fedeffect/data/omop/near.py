@@ -10,7 +10,8 @@ from fedeffect.data.omop.standard import maps_to, records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved, names_of
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.sections import ConceptSet, folded
+from fedeffect.study.omop.sections import folded
+from fedeffect.study.omop.sets import ConceptSet
 
 INPATIENT, EMERGENCY, EMERGENCY_AND_INPATIENT = 9201, 9203, 262
 _ELSEWHERE = "VALUES (42898160), (581476), (581458)"

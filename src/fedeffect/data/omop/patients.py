@@ -19,7 +19,7 @@ from fedeffect.data.omop.interruptions import Interruptions, note_outages
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Witnesses
-from fedeffect.data.omop.periods import merged, observe
+from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.standard import describe_people
 from fedeffect.data.omop.stays import find_discharges
 from fedeffect.data.omop.tables import Among, Tables
@@ -27,10 +27,10 @@ from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact.random import Keys
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.omop import columns
+from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.sections import Entry, OnTreatment
+from fedeffect.study.omop.sections import EPOCH, OnTreatment
 
-_EPOCH = datetime.date(1970, 1, 1)
 _LEAST_LOOKBACK = 365  # days before day 0 in which outages are sought
 IS_AGE = "age BETWEEN 0 AND CASE WHEN born IN (1899, 1900) THEN 100 ELSE 115 END"
 """Any other comes of a year that stands for unknown, as 0, 1900 and 9999 do."""
@@ -77,7 +77,7 @@ def find_patients(
 
 def _study_period(design: Design) -> tuple[int, int]:
     first, last = design.index.study_period or (datetime.date.min, datetime.date.max)
-    return (first - _EPOCH).days, (last - _EPOCH).days
+    return (first - EPOCH).days, (last - EPOCH).days
 
 
 def _placed(engine: Engine, design: Design, resolved: Resolved) -> tuple[Keys, _Found]:
@@ -90,7 +90,7 @@ def _placed(engine: Engine, design: Design, resolved: Resolved) -> tuple[Keys, _
     if design.index.washout_days is not UNSET:
         _skip_to_eligible_start(engine, design)
     if design.entry:
-        _start_at_entry(engine, design.entry)
+        _start_at_entry(engine, design)
     else:
         _start_new_users(engine, design)
     find_discharges(engine, design, resolved)
@@ -168,7 +168,7 @@ def _start_new_users(engine: Engine, design: Design) -> None:
     )
 
 
-def _start_at_entry(engine: Engine, entry: Entry) -> None:
+def _start_at_entry(engine: Engine, design: Design) -> None:
     engine.run(
         """CREATE TEMP TABLE starts AS
         SELECT entries.person, day0, true AS is_one_drug, count(day) > 0 AS treated,
@@ -177,7 +177,7 @@ def _start_at_entry(engine: Engine, entry: Entry) -> None:
         LEFT JOIN (FROM exposures WHERE NOT is_first) given
             ON given.person = entries.person AND day - day0 BETWEEN 0 AND $landmark
         GROUP BY entries.person, day0""",
-        landmark=entry.landmark_days,
+        landmark=design.last_start,
     )
 
 

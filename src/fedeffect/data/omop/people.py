@@ -65,7 +65,7 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[C
     """
     unjoined = resolved.deaths.unjoined(resolved.tallies[design.arms[0]])
     unjoined_share = unjoined / max(unjoined + resolved.deaths.patients, 1)
-    fatal = [name for name in resolved.tallies if design.concepts[name].death]
+    fatal = [name for name in resolved.tallies if design.definitions.reads_deaths(name)]
     for arm, patients, dead, undated, early, counted, followed, left in engine.rows(
         f"""SELECT treated, count(*), count(deaths.person),
             count(deaths.person) FILTER (is_undated(day)),

@@ -11,6 +11,7 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.outages import LEAST_DAYS
 from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.study.omop.criteria.base import merged
 
 _IS_OPEN = "coalesce(is_never(last_day), true)"
 _STRAY = 0.01  # of the records may be dated after the data end; a judgement
@@ -46,17 +47,3 @@ def _end_of_data(engine: Engine, tables: Tables, among: Among, dated: Iterable[c
     last = sure + int(np.append(is_stray, True).argmax())
     excess = sums[sure + 1 : last + 2] - _THIN * recent[sure] / LEAST_DAYS * days[sure : last + 1]
     return int(days[sure + excess.argmax()])
-
-
-def merged(spans: str, gap: str) -> str:
-    """A query that joins each person's spans which leave at most `gap` days uncovered between them."""
-    return f"""SELECT person, min(first_day) AS first_day, max(last_day) AS last_day FROM (
-        SELECT *, count(*) FILTER (is_apart) OVER (PARTITION BY person ORDER BY first_day, last_day) AS run
-        FROM (
-            SELECT *, first_day - 1 - {gap} > max(last_day) OVER (
-                PARTITION BY person ORDER BY first_day, last_day
-                ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
-            ) AS is_apart
-            FROM (SELECT DISTINCT person, first_day, last_day FROM ({spans}) WHERE first_day <= last_day)
-        )
-    ) GROUP BY person, run"""

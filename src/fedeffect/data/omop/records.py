@@ -18,11 +18,11 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import ENTRY, PRIOR, Access
 from fedeffect.data.omop.matches import in_sets, value_and_unit
 from fedeffect.data.omop.patients import EXPOSED
-from fedeffect.data.omop.periods import merged
 from fedeffect.data.omop.standard import records_of
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
+from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 

@@ -1,13 +1,16 @@
 """Whether a site can see all that a concept set asks. What it cannot see is never taken for a no."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.codesets import cdm_table, lacking_column
 from fedeffect.data.omop.tables import Tables
+from fedeffect.study.omop.criteria.base import Read
+from fedeffect.study.omop.criteria.sources import domain_of
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
-from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.omop.sets import ConceptSet
 
 _FEW = 0.05  # of a set's concepts; a judgement
 
@@ -21,6 +24,7 @@ class Sight:
     unknown: set[int]  # of the design's ids
     retired: set[int]
     has_ancestry: bool
+    barred_domains: set[str | None]
 
 
 def unlisted_domains(sight: Sight, concepts: ConceptSet, domains: list[str | None]) -> set[Domain]:
@@ -65,7 +69,10 @@ def fault_of_tables(sight: Sight, design: Design, name: str, needed: set[Domain]
     tables, concepts = sight.tables, design.concepts[name]
     if concepts.death and not tables.has_rows(cdm.DEATH):
         return "the site's table death is absent or empty."
-    is_valued = any(each.concepts == name and each.take == "latest" for each in design.lookbacks.values())
+    definitions = design.definitions
+    fields = {field for read in definitions.readers[name] for field in read.fields}
+    latest = (each.concepts for each in design.lookbacks.values() if each.take == "latest")
+    is_valued, is_ranked = "value" in fields or name in definitions.with_origins(latest), "position" in fields
     for domain in sorted(needed):
         table = cdm.EVENTS[domain]
         if not tables.has(table):
@@ -76,6 +83,50 @@ def fault_of_tables(sight: Sight, design: Design, name: str, needed: set[Domain]
             return f"the site's table {table.name} has no column {table.fields['result'].column}."
         for field in (field for field in table.fields if tables.has_in_part(table, field)):
             is_read = {"result": concepts.results, "value": is_valued, "unit": is_valued}
+            is_read |= {"status": is_ranked, "type": is_ranked}
             if is_read.get(field, not table.fields[field].is_extra and name in design.lasting):
                 return f"a part of the site's table {table.name} has no column {table.fields[field].column}."
+    return None
+
+
+Held = Mapping[str, Collection[str | None]]
+"""The domain of each of a codeset's members."""
+
+
+def domain_held(read: Read, held: Held) -> Domain | None:
+    """That of the table which an ATLAS definition reads, unless none of the concepts belongs there."""
+    domain = domain_of(read.table)
+    return domain if not read.concepts or {domain, None}.intersection(held[read.concepts]) else None
+
+
+def is_sought(read: Read, barred: Collection[int], sight: Sight) -> bool:
+    """Whether it could tell of a barred concept that is not among its codeset's members."""
+    reads_all = (
+        not read.concepts and (domain := domain_of(read.table)) and {domain, None} & sight.barred_domains
+    )
+    return bool(reads_all) or any(each in barred for each in read.ids)
+
+
+def fault_of_stored(sight: Sight, design: Design, reads: Collection[Read], held: Held) -> str | None:
+    """What an ATLAS definition asks that the site's tables cannot tell."""
+    tables, origins = sight.tables, [read for read in reads if read.role == "origin"]
+    codesets = [design.definitions.codesets[read.concepts] for read in reads if read.concepts]
+    if origins and all(read.concepts and not held[read.concepts] for read in origins):
+        return "the site's vocabulary has none of the concepts with which it begins."
+    if any(each.mapped.ids for each in codesets) and not tables.has_rows(cdm.RELATIONSHIP):
+        return "the site's table concept_relationship is absent or empty, so it cannot find mapped concepts."
+    if any(each.include or each.exclude for each in codesets) and not sight.has_ancestry:
+        return "the site's table concept_ancestor is absent or empty, so it cannot find descendants."
+    for read in reads:
+        assert read.table
+        table = cdm_table(read.table)
+        if (domain_of(read.table) and not domain_held(read, held)) or (read.role, table) == (
+            "exit",
+            cdm.DEATH,
+        ):
+            continue
+        if not tables.has_rows(table):
+            return f"the site's table {table.name} is absent or empty."
+        if column := lacking_column(tables, read):
+            return f"the site's column {column} is absent or cannot be read."
     return None

@@ -1,14 +1,12 @@
-"""Hospital stays, and other episodes that are made of several records. It works on the table `matches`.
+"""Finds when the entry stay ends. It works on the table `matches`.
 
 A transfer is a new visit in OMOP tables, and is neither a discharge nor a readmission.
 """
 
-from collections.abc import Iterable
-
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.near import EMERGENCY_AND_INPATIENT, INPATIENT
-from fedeffect.data.omop.periods import merged
 from fedeffect.data.omop.vocabulary import Resolved
+from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS
 
@@ -28,29 +26,13 @@ def stay_sets(design: Design, resolved: Resolved) -> list[str]:
         for name in design.outcomes
         if name in resolved.members
         and not any(design.lookbacks[each].concepts == name for each in in_days)
-        and (is_visit or design.concepts[name].next)
-        and {*resolved.members[name].tolist()} & {*resolved.members[event].tolist()}
+        and ((is_visit and not design.concepts[name].cohort) or design.concepts[name].next)
+        and (
+            design.concepts[name].next
+            or {*resolved.members[name].tolist()} & {*resolved.members[event].tolist()}
+        )
     ]
     return [event, *alike] if alike or design.from_discharge else []
-
-
-def merge_episodes(engine: Engine, design: Design, names: Iterable[str]) -> None:
-    """Applies each set's `gap_days`. An episode has the concept of its first record."""
-    for name in names:
-        if (gap := design.concepts[name].gap_days) is not None:
-            [place] = design.places([name])
-            own = f"place = {place} AND domain IS NOT NULL"
-            spans = f"SELECT person, day AS first_day, last_day FROM matches WHERE {own}"
-            engine.run(
-                f"""CREATE TEMP TABLE episodes AS
-                SELECT place, person, min((concept, domain))[1] AS concept, day, run.last_day,
-                    min((concept, domain))[2] AS domain
-                FROM ({merged(spans, f"{gap:d}")}) run JOIN matches USING (person)
-                WHERE {own} AND day = first_day GROUP BY place, person, day, run.last_day;
-                DELETE FROM matches WHERE {own};
-                INSERT INTO matches BY NAME FROM episodes;
-                DROP TABLE episodes"""
-            )
 
 
 def find_discharges(engine: Engine, design: Design, resolved: Resolved) -> None:

@@ -49,7 +49,7 @@ class StoredCohort:
         self.version = sha256(canonical_json([undated, hashes])) if has_history else folder.name
         design = manifest.design
         self.history = history.StoredHistory(folder, self._sums, len(design.windows))
-        usable = [name for name in design.concepts if name not in manifest.problems]
+        usable = [name for name in design.named if name not in manifest.problems]
         numbers = [*manifest.dense, columns.FOLLOWED, *self.measurements()]
         numbers += [column for name in usable for column in design.columns_of(name)]
         self.kinds: Mapping[str, Kind] = {**dict.fromkeys(numbers, "number"), columns.SEX: "text"}

@@ -4,9 +4,10 @@ It leaves the tables `members (place, concept)` and `excluded (place, concept)`,
 design, `barred (concept)`, and `arms (concept)`, which has those that are left out of the history.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,15 +15,29 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.census import DEATHS, Tally, take_census
+from fedeffect.data.omop.codesets import expand_codesets
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access, Problem, Unusable
-from fedeffect.data.omop.sight import Sight, fault_of_ids, fault_of_tables, needed_domains, unlisted_domains
-from fedeffect.data.omop.standard import Unplaced, prepare
+from fedeffect.data.omop.sight import (
+    Sight,
+    domain_held,
+    fault_of_ids,
+    fault_of_stored,
+    fault_of_tables,
+    is_sought,
+    needed_domains,
+    unlisted_domains,
+)
+from fedeffect.data.omop.standard import Unplaced, maps_to, prepare
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import Unreadable
+from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.study.omop.criteria.sources import domain_of
+from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Domain
-from fedeffect.study.omop.sections import FIRST_LOCAL_ID, ConceptSet, folded
+from fedeffect.study.omop.sections import FIRST_LOCAL_ID, folded
+from fedeffect.study.omop.sets import ConceptSet
 
 _UNENFORCEABLE = (
     "The site cannot apply its policy, which bars a concept whose descendants its vocabulary does not give. "
@@ -47,6 +62,8 @@ class Resolved:
     unplaced: dict[Domain, Unplaced]
     local_names: dict[str, str]
     """What the site calls the local ids that each set lists, unless the set says what they must be called."""
+    hashes: dict[str, int]
+    """Of all that each named set stands for here."""
 
     def domains_of(self, names: Iterable[str]) -> list[Domain]:
         return sorted({domain for name in names for domain in self.domains.get(name, ())})
@@ -56,7 +73,14 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     """Raises `Unusable` if the policy cannot be applied, or a set that decides the cohort cannot be used."""
     if unenforceable(engine, tables, access):
         raise Unusable(Problem(_UNENFORCEABLE, is_denied=True))
-    _expand(engine, tables, list(design.concepts.values()), access)
+    definitions = design.definitions
+    places = {name: place for place, name in enumerate(design.concepts)}
+    listing = [
+        ConceptSet() if name in definitions.codesets else each for name, each in design.concepts.items()
+    ]
+    _expand(engine, tables, listing, access)
+    unmapped = _add_codesets(engine, tables, design, places)
+    _add_derived(engine, design, places)
     engine.run(
         "CREATE TEMP TABLE arms AS SELECT concept FROM members WHERE list_contains($places::BIGINT[], place)",
         places=design.places(design.unadjusted),
@@ -69,29 +93,57 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         FROM members LEFT JOIN described USING (concept) GROUP BY place"""
     )
     by_place = {place: rest for place, *rest in expanded}
-    places = {name: place for place, name in enumerate(design.concepts)}
-    members, placed, unlisted = {}, {}, {}
+    reached: dict[str, Sequence[Any]] = {
+        name: by_place.get(place, ([], [], False)) for name, place in places.items()
+    }
+    members, unlisted = {}, {}
+    placed: dict[str, set[Domain]] = {}
     local = _local_names(engine, tables, design)
     problems: dict[str, Problem] = {}
-    for name, concepts in sorted(design.concepts.items(), key=lambda each: bool(each[1].during)):
-        ids, domains, is_barred = by_place.get(places[name], ([], [], False))
-        needed = needed_domains(sight, concepts, domains)
-        fault = fault_of_ids(sight, concepts, ids) or fault_of_tables(sight, design, name, needed)
+    for name in definitions.ordered:
+        concepts, (ids, domains, is_barred) = design.concepts[name], reached[name]
+        reads, operands = definitions.reads(name), sorted(definitions.with_operands([name]) - {name})
+        stored = [read for read in reads if read.table] if concepts.cohort else []
+        if name in definitions.codesets:
+            needed, fault = set(), None
+            is_barred = is_barred or (access.barred and places[name] in unmapped)
+        elif concepts.is_derived:
+            needed = {
+                domain
+                for each in definitions.with_origins([name]) - {name}
+                for domain in placed.get(each, ())
+            }
+            held_in = {each: reached[each][1] for each in operands}
+            needed |= {
+                each for read in stored if read.role == "origin" and (each := domain_held(read, held_in))
+            }
+            fault = fault_of_tables(sight, design, name, set()) or fault_of_stored(
+                sight, design, stored, held_in
+            )
+            is_barred = is_barred or any(is_sought(read, barred, sight) for read in stored)
+        else:
+            needed = needed_domains(sight, concepts, domains)
+            fault = fault_of_ids(sight, concepts, ids) or fault_of_tables(sight, design, name, needed)
         if concepts.names and not {*map(folded, local[name])} <= {*map(folded, concepts.names)}:
             fault = fault or "it lists a local concept id, whose name here is not among the set's `names`."
         denied = f"The site's policy does not allow the concept set {name!r}."
+        opened = needed.union(filter(None, (domain_of(read.table) for read in stored)))
         if is_barred or barred.intersection(concepts.results):
             problems[name] = Problem(denied, is_denied=True)
-        elif closed := needed.difference(access.domains):
+        elif closed := opened.difference(access.domains):
             problems[name] = Problem(f"{denied} It has concepts of the domain {min(closed)}.", is_denied=True)
-        elif concepts.during in problems:
-            problems[name] = problems[concepts.during]
+        elif faulty := [each for each in operands if each in problems]:
+            other = max(faulty, key=lambda each: problems[each].is_denied)
+            reason = problems[other].reason.replace(repr(other), repr(name if is_helper(other) else other))
+            problems[name] = Problem(reason, problems[other].is_denied)
         elif fault:
             problems[name] = Problem(f"The concept set {name!r} cannot be used here: {fault}")
         else:
             members[name] = np.array(ids, np.int64)
             placed[name] = needed
-            unlisted[name] = unlisted_domains(sight, concepts, domains)
+            is_listed = concepts.included and name not in definitions.codesets
+            unlisted[name] = unlisted_domains(sight, concepts, domains) if is_listed else set()
+            unlisted[name].update(*(unlisted[each] for each in operands if is_helper(each)))
     for name in (*design.arms, design.outcomes[0], *design.censoring):
         if name in problems:
             raise Unusable(problems[name])
@@ -107,12 +159,72 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         for name in design.outcomes
         if (lacking := placed.get(name, set()).difference(sight.filled))
     }
-    named = {
-        name: "; ".join(local[name]) for name in members if local[name] and not design.concepts[name].names
-    }
+    named, hashes = {}, {}
+    for name in (name for name in design.named if name in members):
+        parts = sorted(each for each in definitions.with_operands([name]) if each == name or is_helper(each))
+        if names := [each for part in parts if not design.concepts[part].names for each in local[part]]:
+            named[name] = "; ".join(names)
+        hashes[name] = _hash(design, name, members)
+    unlisted = {name: set() if is_helper(name) else each for name, each in unlisted.items()}
     return Resolved(
-        members, held, tallies, census[DEATHS], problems, unfilled, unlisted, sight.filled, unplaced, named
+        members,
+        held,
+        tallies,
+        census[DEATHS],
+        problems,
+        unfilled,
+        unlisted,
+        sight.filled,
+        unplaced,
+        named,
+        hashes,
     )
+
+
+def _hash(design: Design, name: str, members: Mapping[str, NDArray[np.int64]]) -> int:
+    """Never 0, which stands for a set that cannot be used."""
+    parts = [members[name].tobytes()]
+    if design.concepts[name].is_derived:
+        parts += [members[each].tobytes() for each in sorted(design.with_settings([name]))]
+        parts.append(canonical_json(design.concepts[name].criteria(name)))
+    return int(sha256(b"|".join(parts))[:14], 16) + 1
+
+
+def _add_codesets(engine: Engine, tables: Tables, design: Design, places: Mapping[str, int]) -> set[int]:
+    """A codeset's members take in what its concepts map to, so that no source code passes a bar or a budget.
+
+    Gives the places of those for which the site cannot tell that.
+    """
+    codesets = {places[name]: each for name, each in design.definitions.codesets.items()}
+    expand_codesets(engine, tables, codesets)
+    if not codesets:
+        return set()
+    described = tables.read(cdm.CONCEPT, Among("concept", "SELECT concept FROM codesets"))
+    engine.run(
+        f"""INSERT INTO members FROM codesets WHERE concept <> 0;
+        CREATE TEMP TABLE nonstandard AS FROM codesets
+            ANTI JOIN (FROM {described} WHERE standard NOTNULL) USING (concept)"""
+    )
+    found = {place for (place,) in engine.rows("SELECT DISTINCT place FROM nonstandard")}
+    if not (found and tables.has_rows(cdm.RELATIONSHIP)):
+        return found
+    engine.run(
+        f"""INSERT INTO members SELECT place, standard FROM nonstandard
+        JOIN {maps_to(tables, "SELECT concept FROM nonstandard")} USING (concept) EXCEPT FROM members"""
+    )
+    return set()
+
+
+def _add_derived(engine: Engine, design: Design, places: Mapping[str, int]) -> None:
+    """The members of a set with no records of its own are those of its origins."""
+    derived = (name for name, each in design.concepts.items() if each.is_derived)
+    if pairs := [
+        (places[name], places[each]) for name in derived for each in design.definitions.with_origins([name])
+    ]:
+        engine.put("origins", dict(zip(("derived", "place"), np.array(pairs).T, strict=True)))
+        engine.run(
+            "INSERT INTO members SELECT DISTINCT derived, concept FROM origins JOIN members USING (place)"
+        )
 
 
 def _local_names(engine: Engine, tables: Tables, design: Design) -> dict[str, list[str]]:
@@ -127,7 +239,7 @@ def _local_names(engine: Engine, tables: Tables, design: Design) -> dict[str, li
 
 
 def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sight:
-    among = Among("concept", "SELECT concept FROM members UNION SELECT id FROM listed")
+    among = Among("concept", "SELECT concept FROM members UNION SELECT id FROM listed UNION FROM barred")
     engine.run(
         f"""CREATE TEMP TABLE described AS SELECT concept, lower(domain) AS domain, standard
         FROM {tables.read(cdm.CONCEPT, among)} WHERE concept IN ({among.query})"""
@@ -149,6 +261,12 @@ def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sig
         unknown if tables.has(cdm.CONCEPT) else set(),
         retired if tables.has(cdm.CONCEPT, "standard") else set(),
         tables.has_rows(cdm.ANCESTOR),
+        {
+            each
+            for (each,) in engine.rows(
+                "SELECT DISTINCT domain FROM barred LEFT JOIN described USING (concept)"
+            )
+        },
     )
 
 
@@ -161,7 +279,8 @@ def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Acce
         listed += [(place, concept, True, True) for concept in concepts.exclude]
         listed += [(place, concept, True, False) for concept in concepts.exclude_only]
     engine.put(
-        "listed", dict(zip(("place", "id", "is_excluded", "descends"), np.array(listed).T, strict=True))
+        "listed",
+        dict(zip(("place", "id", "is_excluded", "descends"), np.reshape(listed, (-1, 4)).T, strict=True)),
     )
     among = Among("ancestor", "SELECT id FROM listed")
     engine.run(

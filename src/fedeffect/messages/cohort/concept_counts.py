@@ -47,8 +47,12 @@ class ConceptCounts(Struct, frozen=True, kw_only=True):
 
     def most_rows(self, design: Design, people: int) -> int:
         """An upper bound on the patients who have a day 0."""
-        starting = [design.concepts[name] for name in design.arms[: 1 if design.entry else 2]]
-        ids = {concept for each in starting for concept in (*each.include, *each.include_only)}
+        definitions = design.definitions
+        origins = [read for name in design.openers for read in definitions.origins(name)]
+        is_mapped = {name for name, each in definitions.codesets.items() if each.mapped.included}
+        if any(read.is_by_source or read.concepts in ("", *is_mapped) for read in origins):
+            return people
+        ids = {concept for read in origins for concept in design.concepts[read.concepts].included}
         return min(self._most_patients(ids, people), people)
 
     def _most_patients(self, ids: Iterable[int], people: int) -> int:

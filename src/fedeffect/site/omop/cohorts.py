@@ -23,7 +23,7 @@ from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import bytes_under, threads
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.sections import ConceptSet
+from fedeffect.study.omop.sets import ConceptSet
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path

@@ -33,16 +33,29 @@ class _Meanings:
         self.concepts = {name: _shared(frozenset(cohort.members(name).tolist())) for name in design.concepts}
         self.marks: dict[str, list[_Mark]] = {}
         self.settings: dict[str, list[_Mark]] = {}
-        """The same for the set `during` which an outcome counts."""
+        """The same for the sets during which an outcome counts, such as stays."""
         for column, (says, name) in _of_concept_sets(design).items():
-            sets = [name]
-            if name == design.outcomes[0]:  # to link every outcome of a screen by these would stop it
-                sets = [*design.with_settings([name, *design.censoring * (says == "time")])]
-            self.marks[column] = [(says, self.concepts[each]) for each in sets]
-            if design.concepts[name].death:
-                self.marks[column].append((says, frozenset([columns.DIED])))
-            if (setting := design.concepts[name].during) and says in ("event", "time"):
-                self.settings[column] = [(says, self.concepts[setting])]
+            is_main, is_event = name == design.outcomes[0], says in ("event", "time")
+            reads = [*design.definitions.reads(name)]
+            if is_main and says == "time":
+                reads += (read for each in design.censoring for read in design.definitions.reads(each))
+            has_others = any(read.concepts != name and read.table != "visit" for read in reads)
+            marks, settings = {}, {}
+            for read in reads:
+                concepts = self.concepts[read.concepts] if read.concepts else _whole(read.table)
+                is_setting = read.role in ("setting", "exit") or (read.table == "visit" and has_others)
+                if is_setting and is_event:
+                    settings[says, concepts] = True
+                if (
+                    is_setting and is_event and not is_main
+                ):  # to link a screen's outcomes by these would stop it
+                    continue
+                marks[says, concepts] = True
+                if read.role == "neighbour" and (read.days[0] < 0 if is_event else read.days[1] > 0):
+                    marks["history" if is_event else "event", concepts] = True
+            self.marks[column] = [*marks]
+            if settings:
+                self.settings[column] = [*settings]
         self.marked, self.qualified = _inverted(self.marks), _inverted(self.settings)
         self.sets = {concepts for _, concepts in (*self.marked, *self.qualified)}
         events = (cohort.events(name, 0, cohort.rows) for name in design.outcomes if name in self.settings)
@@ -113,6 +126,11 @@ class PastCohorts:
             return None
 
 
+def _whole(table: str | None) -> _Concepts:
+    """Stands for every record of a table."""
+    return frozenset([columns.DIED if table == "death" else table])
+
+
 def _column(cohort: StoredCohort, name: str) -> Column:
     return Column(cohort, name, cohort.version, _meanings_of(cohort).rules)
 
@@ -146,7 +164,7 @@ def _of_concept_sets(design: Design) -> dict[str, tuple[str, str]]:
     meanings = {columns.NO_PRIOR_OUTCOME: ("history", design.outcomes[0])}
     meanings |= {columns.prior(name): ("history", name) for name in design.outcomes}
     meanings |= {columns.days_to(name): ("time", name) for name in design.outcomes}
-    meanings |= {name: ("history", name) for name in design.concepts}
+    meanings |= {name: ("history", name) for name in design.named}
     meanings |= {name: ("event", name) for name in design.outcomes}
     meanings |= {name: ("history", each.concepts) for name, each in design.lookbacks.items()}
     return meanings | {name: ("event", design.lookbacks[name].concepts) for name in design.measures or ()}

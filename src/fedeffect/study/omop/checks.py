@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.design import design_of
-from fedeffect.study.omop.sections import as_set
+from fedeffect.study.omop.design import Design, design_of
+from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback
 from fedeffect.study.roles import uses
 from fedeffect.study.spelling import unknown
 
@@ -18,7 +18,8 @@ def check_design_columns(question: Question) -> None:
     design = design_of(question)
     later = {*columns.AFTER_DAY_0, *design.outcomes, *map(columns.days_to, design.outcomes)}
     later.update(design.measures or ())
-    earlier = {*design.demographics, *map(design.flag, design.concepts), *design.lookbacks}
+    flagged = {design.flag(name): name for name in design.named}
+    earlier = {*design.demographics, *flagged, *design.lookbacks}
     earlier |= {column for _, column in uses(question) if columns.measured(column)}
     known = later | earlier | {*design.rules}
     for role, column in uses(question):
@@ -27,16 +28,17 @@ def check_design_columns(question: Question) -> None:
                 f"{column!r} is known only after day 0, so it cannot be used in the role {role!r}. Patients "
                 "whose follow-up is short are censored, and need no rule."
             )
-        is_late = column in design.lookbacks and design.lookbacks[column].days[1] > 0
-        if is_late and column not in later and role != "cohort":
-            raise StudyError(
-                f"The lookback {column!r} looks past day 0, so the treatment may have changed it. It can be "
-                f"used in `cohort`, but not in the role {role!r}."
-            )
+        if column not in later and (column in flagged or column in design.lookbacks):
+            lookback = design.lookbacks.get(column) or Lookback(concepts=flagged[column])
+            if check_known_by_landmark(design, lookback.concepts, lookback.days[1]) > 0 and role != "cohort":
+                raise StudyError(
+                    f"{column!r} looks past day 0, so the treatment may have changed it. It can be used in "
+                    f"`cohort`, but not in the role {role!r}."
+                )
         if column == columns.STUDY_DAY and column not in earlier:
             raise StudyError(f"{column!r} counts from the start of `study_period`, so give the design one.")
         if column not in known:
-            choices = [*design.demographics, *design.concepts, *design.lookbacks, *(question.derived or ())]
+            choices = [*design.demographics, *design.named, *design.lookbacks, *(question.derived or ())]
             if column in ("gender", *columns.SEXES):
                 raise StudyError(f"{unknown('name', column, ())} Write sex = 'female' or sex = 'male'.")
             raise StudyError(f"{unknown('name', column, choices)} Define it under [concepts] or [lookbacks].")
@@ -45,14 +47,32 @@ def check_design_columns(question: Question) -> None:
     check_columns(question, catalog)
 
 
+def check_known_by_landmark(design: Design, name: str, start: int) -> int:
+    """Gives the last day that is read to tell whether an episode of that set starts by the day `start`."""
+    ahead = design.definitions.days_ahead(name)
+    if ahead and start + ahead > design.landmark:
+        reach, remedy = f"day {start + ahead}", f"Set `landmark_days` to {start + ahead} or more"
+        if ahead >= LONGEST_DAYS:
+            reach, remedy = (
+                "any later day",
+                "No landmark reaches so far. Limit its windows, or use it as an outcome",
+            )
+        raise StudyError(
+            f"The concept set {name!r} looks at {reach}. Only what is known by day {design.landmark} may "
+            "choose or describe patients, or else the treatment and survival would decide who is studied. "
+            f"{remedy}."
+        )
+    return start + ahead
+
+
 def unused_sets(question: Question) -> list[str]:
     """The concept sets from which the study reads nothing."""
     design = design_of(question)
     read = {column for _, column in uses(question)}
-    named = (name for name in design.concepts if read.intersection(design.columns_of(name)))
+    named = (name for name in design.named if read.intersection(design.columns_of(name)))
     used = design.with_settings([*named, *design.arms, *design.outcomes, *design.censoring])
-    used.update(design.index.excluded_covariates or ())
-    return [name for name in design.concepts if name not in used]
+    used |= design.with_settings(design.index.excluded_covariates or ())
+    return [name for name in design.named if name not in used]
 
 
 def without_others_sets(series: list[Study]) -> list[Study]:
@@ -61,11 +81,11 @@ def without_others_sets(series: list[Study]) -> list[Study]:
     used = {name for study in designed for name in {*(study.concepts or ())} - {*unused_sets(study)}}
 
     def trimmed(study: Study) -> Study:
-        dropped = used.intersection(unused_sets(study))
+        design, dropped = design_of(study), used.intersection(unused_sets(study))
         concepts = {
             name: each
             for name, each in (study.concepts or {}).items()
-            if dropped.isdisjoint((name, as_set(each).during))
+            if dropped.isdisjoint(design.with_settings([name]))
         }
         lookbacks = {
             name: each for name, each in (study.lookbacks or {}).items() if each.concepts in concepts

@@ -2,16 +2,19 @@
 
 import math
 from collections.abc import Iterable
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
-from msgspec.structs import replace
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
+from fedeffect.study.omop.definitions import Definitions, is_helper, with_helpers
 from fedeffect.study.omop.events import DOMAINS, Domain
 from fedeffect.study.omop.measures import measured_sets
-from fedeffect.study.omop.sections import ConceptSet, Entry, Lookback, NewUsers, Window, as_set
+from fedeffect.study.omop.sections import Entry, Lookback, NewUsers, Window
+from fedeffect.study.omop.sets import ConceptSet, as_set
+from fedeffect.support.caching import cached_property
 
 
 class CovariateWindow(NamedTuple):
@@ -29,12 +32,13 @@ DEFAULT_WINDOWS = (
 )
 
 
-class Design(Struct, frozen=True):
+class Design(Struct, frozen=True, dict=True):
     """It holds no condition, so studies that differ in `cohort`, subgroups or modifiers share one table."""
 
     new_users: NewUsers | None
     entry: Entry | None
     concepts: dict[str, ConceptSet]
+    """With their helpers, in the order of their names."""
     lookbacks: dict[str, Lookback]
     outcomes: tuple[str, ...]
     """The main outcome first, then the secondary ones and the negative controls."""
@@ -43,6 +47,15 @@ class Design(Struct, frozen=True):
     """Whether the horizon and the days at risk count from the entry episode's last day."""
     measures: tuple[str, ...] | UnsetType = UNSET
     """The `lookbacks` that are outcomes. If there are any, `outcomes` has the sets that they read."""
+
+    @cached_property
+    def definitions(self) -> Definitions:
+        return Definitions(self.concepts)
+
+    @property
+    def named(self) -> list[str]:
+        """The concept sets that the analyst wrote."""
+        return [name for name in self.concepts if not is_helper(name)]
 
     @property
     def index(self) -> NewUsers | Entry:
@@ -70,22 +83,19 @@ class Design(Struct, frozen=True):
     @property
     def unadjusted(self) -> set[str]:
         """Those that are left out of the history. An entry event is common to both arms, and may confound."""
-        treatments = (
-            self.with_settings(self.arms[1:]) - {self.arms[0]}
-            if self.entry
-            else self.with_settings(self.arms)
-        )
-        return treatments.union(self.index.excluded_covariates or ())
+        arms = self.arms[1:] if self.entry else self.arms
+        own = (read.concepts for arm in arms for read in self.definitions.reads(arm) if read.role == "origin")
+        settings = {setting for name in own if name and (setting := self.concepts[name].during)}
+        return {*arms, *(settings - {*self.arms}), *(self.index.excluded_covariates or ())}
 
     @property
     def lasting(self) -> set[str]:
         """Those whose records' ends matter."""
-        names = {each.during for each in self.concepts.values() if each.during}
-        names |= {each.concepts for each in self.lookbacks.values() if each.take == "days"}
-        names |= {name for name, each in self.concepts.items() if each.gap_days is not None}
+        reads = (*self.lookbacks.values(), *chain(*self.definitions.readers.values()))
+        names = {each.concepts for each in reads if each.take == "days" and each.concepts}
         if self.index.washout_days is not UNSET:
             names |= {*self.arms}
-        return names.union(self.timed)
+        return self.definitions.with_origins(names.union(self.timed))
 
     @property
     def timed(self) -> tuple[str, ...]:
@@ -100,13 +110,22 @@ class Design(Struct, frozen=True):
         return self.index.landmark_days or 0
 
     @property
+    def last_start(self) -> int:
+        """The last day on which an entry's treatment can start, and still be known by the landmark."""
+        return self.landmark - self.definitions.days_ahead(self.arms[1])
+
+    @property
     def censoring(self) -> tuple[str, ...]:
         return self.index.censor_at or ()
 
     @property
     def qualified(self) -> list[str]:
         """The concept sets whose records are not told by their concepts alone."""
-        return [name for name, each in self.concepts.items() if each.results or each.death or each.during]
+        return [
+            name
+            for name, each in self.concepts.items()
+            if each.results or each.death or each.during or each.is_derived
+        ]
 
     @property
     def demographics(self) -> tuple[str, ...]:
@@ -130,8 +149,8 @@ class Design(Struct, frozen=True):
         return [place for place, name in enumerate(self.concepts) if name in wanted]
 
     def with_settings(self, names: Iterable[str]) -> set[str]:
-        """These concept sets, and those `during` which they count."""
-        return {each for name in names for each in (name, self.concepts[name].during) if each}
+        """These concept sets, and all that they read."""
+        return self.definitions.with_operands(names)
 
     def flag(self, name: str) -> str:
         """The column that says whether a concept set was recorded before day 0."""
@@ -150,12 +169,7 @@ class Design(Struct, frozen=True):
 
 def design_of(question: Question) -> Design:
     """For a question that `is_omop`."""
-    concepts = {name: as_set(given) for name, given in sorted((question.concepts or {}).items())}
-    concepts |= {
-        name: replace(concepts[each.next], next=each.next)
-        for name, each in concepts.items()
-        if each.next and each.next in concepts
-    }
+    concepts = with_helpers({name: as_set(given) for name, given in (question.concepts or {}).items()})
     follow_up, measures = question.follow_up, question.measures or {}
     lookbacks = dict(sorted(((question.lookbacks or {}) | measures).items()))
     horizon = math.floor(follow_up.horizon) if follow_up else max(each.days[1] for each in measures.values())

@@ -15,8 +15,12 @@ from fedeffect.study.derived import sources
 from fedeffect.study.grammar import and_terms, as_term, renamed
 from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
 from fedeffect.study.omop import columns, measures
+from fedeffect.study.omop.atlas import parse_export
+from fedeffect.study.omop.checks import check_known_by_landmark
+from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design, design_of, outcomes_of
-from fedeffect.study.omop.sections import LONGEST_DAYS, ConceptSet, Entry, Lookback, NewUsers, Window, as_set
+from fedeffect.study.omop.sections import LONGEST_DAYS, Entry, Lookback, NewUsers, Window
+from fedeffect.study.omop.sets import Concepts, ConceptSet, as_set
 from fedeffect.study.roles import formulas
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
@@ -98,6 +102,8 @@ def lowered(study: Study) -> Study:
     if study.follow_up:
         study = _with_risk_of_death(study)
     _check_next(study)
+    for name, each in (study.concepts or {}).items():
+        as_set(each).check(name)
     if study.follow_up:
         _check_horizon(study.follow_up)
     design = design_of(study)
@@ -167,7 +173,7 @@ def _check_next(study: Study) -> None:
         others = (
             *(lookback.concepts for lookback in (study.lookbacks or {}).values()),
             *(measure.concepts for measure in (study.measures or {}).values()),
-            *(as_set(other).during for other in (study.concepts or {}).values()),
+            *(operand for other in (study.concepts or {}).values() for operand in as_set(other).operands),
             *(study.entry.censor_at or ()),
         )
         if name in others or name == study.entry.treatment:
@@ -184,10 +190,8 @@ def _with_rules(design: Design, cohort: str | None) -> str:
 def _with_folded_sections(study: Study) -> Study:
     concepts = _by_folded_name("concepts", study.concepts or {})
     for name, each in concepts.items():
-        if isinstance(each, ConceptSet) and (each.during or each.next):
-            concepts[name] = replace(
-                each, during=each.during and fold(each.during), next=each.next and fold(each.next)
-            )
+        if isinstance(each, ConceptSet):
+            concepts[name] = _with_export_read(name, each).with_names(fold)
     study = replace(
         study,
         concepts=concepts,
@@ -206,6 +210,17 @@ def _with_folded_sections(study: Study) -> Study:
 def _with_folded_sets(section: str, entries: Mapping[str, Lookback]) -> dict[str, Lookback] | UnsetType:
     named = _by_folded_name(section, entries)
     return {name: replace(each, concepts=fold(each.concepts)) for name, each in named.items()} or UNSET
+
+
+def _with_export_read(name: str, given: ConceptSet) -> ConceptSet:
+    if given.atlas is None:
+        return given
+    if given.ids or given.is_derived:
+        raise StudyError(f"The concept set {name!r} has `atlas`, so it cannot list concepts or have `of`.")
+    read = parse_export(given.atlas, f"under {name!r}")
+    return replace(
+        given, atlas=None, **{key: getattr(read, key) for key in (*Concepts.__struct_fields__, "cohort")}
+    )
 
 
 def _with_folded_lists(index: Index) -> Index:
@@ -238,48 +253,30 @@ def _check_horizon(follow_up: FollowUp) -> None:
 
 
 def _check_concepts(design: Design) -> None:
-    ids = 0
-    for name, concepts in design.concepts.items():
-        included = concepts.included
-        if not included and not concepts.death:
-            raise StudyError(f"The concept set {name!r} includes no concept.")
-        if concepts.death == "during" and not concepts.during:
-            raise StudyError(f'The concept set {name!r} has death = "during", so it needs the key `during`.')
-        if concepts.death is True and concepts.during and not included:
-            raise StudyError(
-                f'In {name!r}, death = true counts any death. Write death = "during" to count only those '
-                f"during {concepts.during!r}."
-            )
-        if 0 in included:
-            raise StudyError(f"The concept set {name!r} lists 0, which stands for every unmapped record.")
-        if concepts.ignored_results and not concepts.results:
-            raise StudyError(f"The concept set {name!r} has `ignored_results`, so it needs `results`.")
-        for result in {*concepts.results}.intersection(concepts.ignored_results):
-            raise StudyError(f"The concept set {name!r} both counts and ignores the result {result}.")
-        ids += len(concepts.listed) + len(concepts.ignored_results)
+    ids = sum(len(each.listed) + len(each.ignored_results) for each in design.concepts.values())
     if len(design.concepts) > MAX_CONCEPT_SETS or ids > MAX_CONCEPT_IDS:
         raise StudyError(
             f"[concepts] may have {MAX_CONCEPT_SETS:,} sets, with {MAX_CONCEPT_IDS:,} ids in all. It has "
             f"{len(design.concepts):,}, with {ids:,}."
         )
-    settings = [each.during for each in design.concepts.values() if each.during is not None]
     looked_at = [each.concepts for each in design.lookbacks.values()]
-    excluded = design.index.excluded_covariates or ()
-    for name in (*design.arms, *design.outcomes, *design.censoring, *settings, *looked_at, *excluded):
-        if name not in design.concepts:
-            raise StudyError(f"{unknown('concept set', name, design.concepts)} Define it under [concepts].")
-    for name in settings:
-        if design.concepts[name].during:
-            raise StudyError(f"Other sets count during {name!r}, so it cannot have a `during` of its own.")
+    excluded, named = design.index.excluded_covariates or (), dict.fromkeys(design.named)
+    others = [name for each in design.concepts.values() for name in each.operands if name != each.of]
+    for name in (*design.arms, *design.outcomes, *design.censoring, *others, *looked_at, *excluded):
+        if name not in named:
+            raise StudyError(f"{unknown('concept set', name, named)} Define it under [concepts].")
+    design.definitions.check()
+    settings = [each.during for each in design.concepts.values() if each.during]
     for name in (*design.arms, *design.censoring, *settings):
-        if design.concepts[name].death:
+        if design.definitions.holds_deaths(name):
             raise StudyError(f"The concept set {name!r} holds death, so it can only be an outcome.")
+    for name in design.arms:
+        check_known_by_landmark(design, name, 0)
 
 
 def _check_index(design: Design) -> None:
     index: NewUsers | Entry = design.index
-    first, second = (design.concepts[name] for name in design.arms)
-    if _listed(first) == _listed(second):
+    if _listed(design, design.arms[0]) == _listed(design, design.arms[1]):
         raise StudyError(f"{design.arms[0]!r} and {design.arms[1]!r} must be different concept sets.")
     for name in () if design.measures else {*design.arms} & {*design.outcomes}:
         raise StudyError(f"The concept set {name!r} defines the arms, so it cannot be an outcome.")
@@ -303,6 +300,8 @@ def _check_controls(design: Design, controls: tuple[str, ...]) -> None:
     outcome = design.concepts[design.outcomes[0]]
     for name in controls:
         control = design.concepts[name]
+        if _listed(design, name) == _listed(design, design.outcomes[0]) and not control.included:
+            raise StudyError(f"`negative_controls` cannot hold {name!r}, which is the outcome under study.")
         is_qualified_alike = (control.results, control.during) == (outcome.results, outcome.during)
         if is_qualified_alike and (shared := {*control.included} & {*outcome.included}):
             raise StudyError(
@@ -311,7 +310,10 @@ def _check_controls(design: Design, controls: tuple[str, ...]) -> None:
             )
 
 
-def _listed(concepts: ConceptSet) -> list[object]:
+def _listed(design: Design, name: str) -> list[object]:
+    concepts = design.concepts[name]
+    if concepts.of and is_helper(concepts.of):
+        return [_listed(design, concepts.of), concepts.refinements]
     return [set(each) if isinstance(each, tuple) else each for each in astuple(concepts)]
 
 
@@ -333,23 +335,18 @@ def _check_lookbacks(design: Design) -> None:
         kind = "measure" if name in (design.measures or ()) else "lookback"
         if kind == "lookback":
             _check_window(f"The lookback {name!r}", lookback.days, design.landmark)
-        if lookback.take == "latest" and design.concepts[lookback.concepts].gap_days is not None:
-            raise StudyError(f"The {kind} {name!r} takes a value, which a set with `gap_days` does not have.")
+            check_known_by_landmark(design, lookback.concepts, lookback.days[1])
+        if lookback.take == "latest" and not design.definitions.keeps_fields(lookback.concepts):
+            raise StudyError(
+                f"The {kind} {name!r} takes a value, which a set with `gap_days` does not have, nor "
+                "an ATLAS definition."
+            )
         if (lookback.take == "latest") != (lookback.unit is not None):
             raise StudyError(
                 f'In the {kind} {name!r}, take = "latest" and `unit` need each other. The unit is a '
                 "concept id, or 0 for values that have none."
             )
-        units = [
-            lookback.unit,
-            *(unit for unit, _ in lookback.other_units or ()),
-            *(lookback.ignored_units or ()),
-        ]
-        if len(units) > 1 and (lookback.unit is None or len({*units}) < len(units)):
-            raise StudyError(
-                f"The {kind} {name!r} needs a `unit` beside its `other_units` or `ignored_units`, and may "
-                "name each unit only once."
-            )
+        lookback.check_units(f"The {kind} {name!r}")
         if not 0 <= (lookback.unit or 0) < 2**53:
             raise StudyError(f"The `unit` of the {kind} {name!r} is not a concept id.")
 

@@ -104,6 +104,17 @@ REASONS: dict[str, Reason] = {
         0.05,
         stops="if it selects",
     ),
+    "blank positions": Reason(
+        "many patients have only diagnoses whose status and type do not say which was the primary one",
+        0.95,
+        stops="if it selects",
+    ),
+    "unread records": Reason(
+        "many patients have its concepts only in a table, under a code or in a unit that its ATLAS "
+        "definition does not read",
+        0.1,
+        stops="never",
+    ),
     # Tables
     "absent tables": Reason(
         "other sites have many of its records in {table}, and it has no table {table}, or an empty one"

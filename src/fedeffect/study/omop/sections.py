@@ -9,7 +9,11 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from fedeffect.study.errors import StudyError
+
 LONGEST_DAYS = 73_050  # two centuries, so that a window can stand for "at any time"
+
+EPOCH = datetime.date(1970, 1, 1)
 
 FIRST_LOCAL_ID = 2_000_000_000
 """The ids from here on are each hospital's own."""
@@ -22,40 +26,8 @@ Days = Annotated[int, Meta(ge=0, le=LONGEST_DAYS)]
 Window = tuple[Day, Day]
 
 
-class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
-
-
-class ConceptSet(_Section, frozen=True, kw_only=True, omit_defaults=True):
-    """An id stands for itself and its descendants, or for itself alone in a list that ends in `_only`."""
-
-    include: ConceptIds = ()
-    include_only: ConceptIds = ()
-    exclude: ConceptIds = ()
-    exclude_only: ConceptIds = ()
-    results: ConceptIds = ()
-    """A measurement or observation counts only if its `value_as_concept_id` is one of these."""
-    ignored_results: ConceptIds = ()
-    """Results that are known not to count, so that no site asks about them."""
-    names: Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=1000)] = ()
-    """What a site's vocabulary may call the local ids that the set lists."""
-    during: str | None = None
-    """Another set. A record counts only on a day that one of that set's records covers."""
-    gap_days: Days | None = None
-    """Records make one episode if they overlap, touch, or leave at most so many days uncovered."""
-    next: str | None = None
-    """The entry event's set. This outcome is its first episode that starts after the entry episode's end."""
-    death: bool | Literal["during"] = False
-    """Whether the patient's death counts as a record too: any death, or only one `during` that set."""
-
-    @property
-    def included(self) -> tuple[int, ...]:
-        return (*self.include, *self.include_only)
-
-    @property
-    def listed(self) -> tuple[int, ...]:
-        """The ids that decide which records count."""
-        return (*self.included, *self.exclude, *self.exclude_only, *self.results)
 
 
 def folded(name: str) -> str:
@@ -63,35 +35,7 @@ def folded(name: str) -> str:
     return " ".join(name.casefold().split())
 
 
-def as_set(concepts: ConceptIds | ConceptSet) -> ConceptSet:
-    return concepts if isinstance(concepts, ConceptSet) else ConceptSet(include=concepts)
-
-
-def set_in_words(concepts: ConceptSet, name: Callable[[int], str]) -> str:
-    if concepts.next:
-        return f"the next {concepts.next}"
-    lists = {
-        "{}, with descendants": concepts.include,
-        "{} alone": concepts.include_only,
-        "less {}, with descendants": concepts.exclude,
-        "less {} alone": concepts.exclude_only,
-        "a test only with the result {}": concepts.results,
-    }
-    parts = [wording.format(", ".join(map(name, ids))) for wording, ids in lists.items() if ids]
-    if concepts.during and parts:
-        parts.append(f"only during {concepts.during}")
-    if concepts.gap_days is not None:
-        parts.append(f"joined across gaps of up to {concepts.gap_days} days")
-    if concepts.death:
-        parts.append(f"or {death_in_words(concepts)}" if parts else death_in_words(concepts))
-    return "; ".join(parts)
-
-
-def death_in_words(concepts: ConceptSet) -> str:
-    return f"death during {concepts.during}" if concepts.death == "during" else "any death"
-
-
-class OnTreatment(_Section, frozen=True, kw_only=True):
+class OnTreatment(Section, frozen=True, kw_only=True):
     """Ends follow-up `lag_days` after the exposure era that began on day 0."""
 
     gap_days: Days = 30
@@ -100,7 +44,7 @@ class OnTreatment(_Section, frozen=True, kw_only=True):
     censor_at_switch: bool = True
 
 
-class _Index(_Section, frozen=True, kw_only=True):
+class _Index(Section, frozen=True, kw_only=True):
     prior_observation_days: Days = 365
     covariate_days: tuple[Window, ...] | UnsetType = UNSET
     """Windows in which every domain is read, in place of those of `design.DEFAULT_WINDOWS`."""
@@ -132,7 +76,7 @@ class Entry(_Index, frozen=True, kw_only=True):
     landmark_days: Days
 
 
-class Lookback(_Section, frozen=True, kw_only=True):
+class Lookback(Section, frozen=True, kw_only=True):
     """A column that sums up a concept set's records in a window."""
 
     concepts: str
@@ -149,6 +93,14 @@ class Lookback(_Section, frozen=True, kw_only=True):
     def units(self) -> dict[int, float]:
         """Every unit that is read, with its factor."""
         return {} if self.unit is None else {**dict(self.other_units or ()), self.unit: 1.0}
+
+    def check_units(self, owner: str) -> None:
+        units = [self.unit, *(unit for unit, _ in self.other_units or ()), *(self.ignored_units or ())]
+        if len(units) > 1 and (self.unit is None or len({*units}) < len(units)):
+            raise StudyError(
+                f"{owner} needs a `unit` beside its `other_units` or `ignored_units`, and may name each unit "
+                "only once."
+            )
 
     def units_in_words(self, name: Callable[[int], str]) -> str:
         """A clause that begins with a comma, or nothing."""

@@ -7,7 +7,7 @@ from msgspec import UNSET
 from fedeffect.study.model import Question
 from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.omop.measures import measures_in_words
-from fedeffect.study.omop.sections import death_in_words
+from fedeffect.study.omop.sets import death_in_words
 
 
 def design_in_words(question: Question) -> Iterator[str]:
@@ -44,6 +44,8 @@ def _strategies(design: Design) -> Iterator[str]:
         )
     else:
         yield f"New users of {first} are compared with new users of {second}. Day 0 is the first exposure."
+    if design.entry and design.last_start < design.landmark:
+        yield f"To be known by then, {second} must start by day {design.last_start}."
     for name in design.arms:
         yield from _qualifications(design, name)
 
@@ -107,6 +109,9 @@ def _qualifications(design: Design, name: str) -> Iterator[str]:
     concepts = design.concepts[name]
     if concepts.next:
         yield f"It is the next {concepts.next} that starts after the one of day 0 has ended."
+    elif concepts.is_derived:
+        yield f"Records of {name} count only as its definition says."
+        return
     elif concepts.gap_days is not None:
         yield f"Records of {name} with at most {concepts.gap_days} days between them are one episode."
     if concepts.results:
