@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from fedeffect.data.omop import ancestors, records, stored
+from fedeffect.data.omop import ancestors, census, records, sorting, stored
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop.events import Cells
 from tests.omop import plain
@@ -118,9 +118,11 @@ def with_further_rules(draw, document, seed):
 @pytest.fixture(autouse=True)
 def small_batches(monkeypatch):
     monkeypatch.setattr(ancestors, "_BATCH_RECORDS", 7)
-    monkeypatch.setattr(ancestors, "_PART_BYTES", 1 << 22)
+    monkeypatch.setattr(ancestors, "_RECORD_BYTES", 1 << 22)  # so that records go to disk, as at a large site
+    monkeypatch.setattr(ancestors, "_RUN_ROWS", 16)
+    monkeypatch.setattr(census, "_PEOPLE", 32)
+    monkeypatch.setattr(sorting, "RUN_ROWS", 128)
     monkeypatch.setattr(records, "_BATCH_ROWS", 7)
-    monkeypatch.setattr(records, "_PATIENT_BYTES", 1 << 30)  # so that records go to disk, as at a large site
     monkeypatch.setattr(stored, "_WHOLE_ENTRIES", 4)
 
 

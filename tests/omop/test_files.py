@@ -2,13 +2,16 @@
 
 import gzip
 from decimal import Decimal
+from types import SimpleNamespace
 
 import duckdb
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.data.omop import fields
+from fedeffect.data.omop.ancestors import Histories
 from fedeffect.data.omop.cdm import EVENTS
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Access, Allowance, Unusable
@@ -115,12 +118,10 @@ def test_barred_concepts_and_other_domains_leave_no_trace(tmp_path, database):
     assert not table.measurements() and all(not cdm.history_of(table, person) for person in range(1, 30))
 
 
-def test_the_engine_opens_only_its_own_folders_and_cannot_be_reconfigured(tmp_path):
-    for name in ("own", "other"):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "table.csv").write_text("a\n1\n")
-    with engine(Allowance(), tmp_path / "spill", [tmp_path / "own"]) as running:
-        assert running.rows(f"FROM '{tmp_path}/own/table.csv'") == [(1,)]
+def test_the_engine_opens_no_file_and_cannot_be_reconfigured(tmp_path):
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other" / "table.csv").write_text("a\n1\n")
+    with engine(Allowance(), tmp_path / "spill") as running:
         with pytest.raises(duckdb.PermissionException):
             running.rows(f"FROM '{tmp_path}/other/table.csv'")
         with pytest.raises(duckdb.Error, match="locked"):
@@ -139,13 +140,18 @@ def test_a_query_that_nobody_wants_is_stopped(tmp_path):
         assert running.rows("SELECT 1") == [(1,)]
 
 
-def test_records_that_go_to_disk_keep_to_its_limit_and_leave_nothing_behind(tmp_path):
+@pytest.mark.parametrize("is_history", [False, True])
+def test_records_that_go_to_disk_keep_to_its_limit_and_leave_nothing_behind(tmp_path, is_history):
     with (
         pytest.raises(TableError, match="disk_mb"),
-        engine(Allowance(disk_mb=4), tmp_path / "spill") as running,
+        engine(Allowance(memory_mb=32, disk_mb=4), tmp_path / "spill") as running,
     ):
-        running.attach_bulk(1 << 40)
-        running.run("CREATE TABLE bulk.noise AS SELECT hash(range) FROM range(100000000)")
+        if is_history:
+            concepts = SimpleNamespace(arrays=lambda _: np.zeros((1, 1)))
+            rows = np.zeros(1 << 20, np.int64)
+            Histories(running, concepts, 1).add(rows, rows, 1)
+        else:
+            running.run("CREATE TEMP TABLE noise AS SELECT hash(range) FROM range(100000000)")
     assert not [*tmp_path.iterdir()]
 
 

@@ -126,8 +126,9 @@ def test_a_lost_copy_is_made_again_only_from_the_files_that_were_listed(site, ta
 @pytest.mark.parametrize("is_refreshed", [False, True])
 def test_a_damaged_copy_is_made_again(site, tables, tmp_path, is_refreshed):
     store = site.loader.store()
-    file = store.folder / store.index.tables[CONDITIONS][0].name
-    pq.write_table(pq.read_table(file)[1:], file)  # which the engine would read with no error
+    content = bytearray((store.folder / CONDITIONS).read_bytes())
+    content[store.index.tables[CONDITIONS].pages[0].columns["day"].at] ^= 1  # which is another sound date
+    (store.folder / CONDITIONS).write_bytes(content)
     if is_refreshed:
         site.refresh()
     else:

@@ -2,76 +2,90 @@
 
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.history import MOST_CONCEPTS, WINDOW_BITS, with_ancestors
-from fedeffect.data.omop.tables import Among, Tables
-from fedeffect.data.sources.source import TableError
-from fedeffect.exact.sparse import SparseFlags, concept_hashes
+from fedeffect.data.omop.history import WINDOW_BITS, Words, with_ancestors
+from fedeffect.data.omop.pages import Whole
+from fedeffect.data.omop.store import Store
+from fedeffect.exact.sparse import SparseFlags
 from fedeffect.support import checked, checkpoints
 
 _BATCH_RECORDS = 1 << 17  # so that they stay in cache with their ancestors
-_PART_BYTES = 64
-"""Of the engine's memory, for each record that is sorted at one time. Each part costs a scan."""
+_RECORD_BYTES = 64  # of the engine's memory, for each record that is held. The rest go to disk in sorted runs
+_RUN_ROWS = 1 << 10  # that are read from each run at a time
 
 
 class Histories:
-    """Of the engine's `covariates (row, concept, windows)`. No concept in `arms` counts as an ancestor."""
+    """Records come in the order of patients' ids, and leave in the order of their rows."""
 
-    def __init__(self, engine: Engine, tables: Tables) -> None:
-        self._engine = engine
-        engine.run("CREATE TEMP TABLE seen AS SELECT concept, count(*) AS records FROM covariates GROUP BY 1")
-        among = Among("descendant", "SELECT concept FROM seen")
-        pairs = engine.arrays(
-            f"""SELECT descendant, ancestor FROM {tables.read(cdm.ANCESTOR, among)}
-            WHERE descendant IN ({among.query}) AND ancestor <> 0 AND ancestor NOT IN (FROM arms)
-            UNION SELECT concept, concept FROM seen"""
-        )
-        concepts, ancestors = np.unique(pairs["ancestor"], return_inverse=True)
-        if len(concepts) > MOST_CONCEPTS:
-            raise TableError(f"The records have over {MOST_CONCEPTS:,} different concepts.")
-        order = np.argsort(concept_hashes(concepts))
-        places = np.argsort(order).astype(np.int32)
-        engine.put("places", {"concept": concepts, "place": places})
-        owners = places[np.searchsorted(concepts, pairs["descendant"])]
-        by_owner = np.argsort(owners)
-        firsts = np.searchsorted(owners[by_owner], np.arange(len(concepts) + 1))
-        self.concepts: NDArray[np.int64] = concepts[order]
-        self._ancestry = SparseFlags(firsts, places[ancestors[by_owner]], len(concepts))
+    def __init__(self, engine: Engine, store: Store, rows: int) -> None:
+        self._engine, self._store, self._rows = engine, store, rows
+        self._is_held = np.zeros(store.arrays("concepts").size, bool)
+        self._edges = np.append(np.arange(0, rows, _RUN_ROWS), rows) << 32
+        self._waiting, self._count = [np.zeros(0, np.int64)], 0
+        self._runs: list[tuple[Path, checked.Checksums, Whole]] = []
 
-    def batches(self, rows: int) -> Iterator[tuple[NDArray[np.int64], NDArray[np.uint32]]]:
-        """For each run of rows in turn, how many entries each has, and those entries."""
-        [(records,)] = self._engine.rows("SELECT coalesce(sum(records), 0) FROM seen")
-        parts = 1 + records * _PART_BYTES // self._engine.memory_bytes
-        step = rows // parts + 1
-        for start in range(0, rows, step):
-            part = range(start, min(start + step, rows))
-            words = self._engine.arrays(
-                f"""SELECT row::BIGINT * {1 << 32} + place * {1 << WINDOW_BITS} + windows AS word
-                FROM covariates JOIN places USING (concept) WHERE row >= {part.start} AND row < {part.stop}"""
-            )["word"]
-            words = np.require(words, requirements="W")
-            words.sort()
+    def add(self, rows: Whole, places: NDArray[Any], windows: NDArray[Any] | int) -> None:
+        """`places` are among the store's `concepts`."""
+        self._is_held[places] = True
+        self._waiting.append(rows << 32 | places << WINDOW_BITS | windows)
+        self._count += len(rows)
+        if self._count * _RECORD_BYTES > self._engine.memory_bytes:
+            path, words = self._engine.folder() / f"history-{len(self._runs)}", self._sorted()
+            checked.write(path, [words])
+            self._runs.append((path, checked.Checksums.stored_in(path), np.searchsorted(words, self._edges)))
+            self._engine.check_disk()
+
+    def spread(self, left_out: Whole) -> tuple[Whole, Iterator[tuple[Whole, NDArray[np.uint32]]]]:
+        """The concepts that any row has. Then for each run of rows, how many entries each has, and those.
+
+        No concept that is `left_out` counts as an ancestor.
+        """
+        [concepts], (descendants, ancestors) = map(self._store.arrays, ("concepts", "ancestry"))
+        is_kept = self._is_held[descendants] & ~np.isin(concepts, left_out)[ancestors]
+        descendants, ancestors = descendants[is_kept], ancestors[is_kept]
+        is_listed = np.zeros(len(concepts), bool)
+        is_listed[ancestors] = True
+        firsts = np.searchsorted(descendants, np.arange(len(concepts) + 1))
+        places = (is_listed.cumsum(dtype=np.int32) - 1)[ancestors]
+        return concepts[is_listed], self._batches(SparseFlags(firsts, places, len(concepts)))
+
+    def _batches(self, ancestry: SparseFlags) -> Iterator[tuple[Whole, NDArray[np.uint32]]]:
+        last = self._sorted()
+        cuts = np.searchsorted(last, self._edges)
+        for at, start in enumerate(range(0, self._rows, _RUN_ROWS)):
+            part, words = range(start, min(start + _RUN_ROWS, self._rows)), last[cuts[at] : cuts[at + 1]]
+            if self._runs:
+                read = (
+                    sums.read(path, 8 * own[at], 8 * (own[at + 1] - own[at]))
+                    for path, sums, own in self._runs
+                )
+                words = np.sort(np.concatenate([words, *(each.view(np.int64) for each in read)]))
             size = len(part) * _BATCH_RECORDS // (len(words) + 1) + 1
-            for at in range(0, len(part), size):
+            for first in range(0, len(part), size):
                 checkpoints.check()
-                starts, entries = with_ancestors(words, part[at : at + size], self._ancestry)
+                starts, entries = with_ancestors(words, part[first : first + size], ancestry)
                 yield np.diff(starts), entries
 
+    def _sorted(self) -> Words:
+        words = np.concatenate(self._waiting)
+        self._waiting, self._count = self._waiting[:1], 0
+        words.sort()
+        return words
 
-def write_history(engine: Engine, tables: Tables, rows: int, folder: Path) -> None:
-    histories = Histories(engine, tables)
-    lengths = [np.zeros(1, np.int64)]
+    def write(self, left_out: Whole, folder: Path) -> None:
+        concepts, batches = self.spread(left_out)
+        lengths = [np.zeros(1, np.int64)]
 
-    def entries() -> Iterator[NDArray[np.uint32]]:
-        for counts, batch in histories.batches(rows):
-            lengths.append(counts)
-            yield batch
+        def entries() -> Iterator[NDArray[np.uint32]]:
+            for counts, batch in batches:
+                lengths.append(counts)
+                yield batch
 
-    checked.write(folder / "history", entries())
-    checked.write(folder / "starts", [np.concatenate(lengths).cumsum()])
-    checked.write(folder / "concepts", [histories.concepts])
+        checked.write(folder / "history", entries())
+        checked.write(folder / "starts", [np.concatenate(lengths).cumsum()])
+        checked.write(folder / "concepts", [concepts])

@@ -28,6 +28,17 @@ class CdmTable:
     is_extra: bool = False
     """Most studies do without it. So a fault in it stops no load, and the site is taken to lack it."""
 
+    @property
+    def key(self) -> str | None:
+        """The field in whose order a store keeps it."""
+        name, field = next(iter(self.fields.items()))
+        return name if field.kind == "id" else None
+
+    @property
+    def is_coded(self) -> bool:
+        """Whether its rows are patients' records of concepts."""
+        return "concept" in self.fields and not self.is_vocabulary
+
 
 _PERSON = Field("person_id", "id")
 _VALUE = {
@@ -181,6 +192,8 @@ TABLES = (
     CDM_SOURCE,
 )
 
+MAPPINGS = ("Maps to", "Concept replaced by")
+"""The only kinds of relationship that are kept."""
 SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""
 

@@ -12,7 +12,6 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.manifest import Problem, Unusable
-from fedeffect.data.omop.standard import records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import Read, Table
 from fedeffect.study.omop.criteria.sources import domain_of
@@ -60,9 +59,10 @@ def expand_codesets(engine: Engine, tables: Tables, codesets: Mapping[int, Codes
             ON ancestor = concept WHERE descends = 1"""
     )
     if tables.has(cdm.CONCEPT):
+        among = Among("concept", "SELECT concept FROM reached")
         engine.run(
             f"""DELETE FROM reached WHERE NOT EXISTS (
-                FROM {tables.read(cdm.CONCEPT, Among("concept", "SELECT concept FROM reached"))} known
+                FROM {tables.read(cdm.CONCEPT, among, fields=["concept", "invalid"])} known
                 WHERE known.concept = reached.concept AND (invalid IS NULL OR NOT is_descendant)
             )"""
         )
@@ -98,11 +98,7 @@ def fetch_stored(engine: Engine, tables: Tables, places: Mapping[str, int], read
                 continue
             members = f"FROM codesets WHERE place IN ({', '.join(map(str, sought))})"
             among = Among(field, f"SELECT concept {members}") if field else None
-            rows = (
-                records_of(tables, domain, among, as_stored=True)
-                if domain == table
-                else tables.read(source, among)
-            )
+            rows = tables.read(source, among, fields=wanted)
             sets = (
                 f"({members}) sets ON sets.concept = rows.{field}"
                 if field

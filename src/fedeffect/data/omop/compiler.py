@@ -10,13 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import accounts, cdm, opening, records, vocabulary
-from fedeffect.data.omop.ancestors import write_history
+from fedeffect.data.omop.covariates import read_covariates
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
 from fedeffect.data.omop.matches import find_matches, find_other_matches
 from fedeffect.data.omop.patients import EXPOSED, find_patients
 from fedeffect.data.omop.people import count_people
-from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.timeline import look_over
@@ -37,15 +36,13 @@ def compile_cohort(
     access: Access,
     allowance: Allowance,
     folder: Path,
-    shelf: Shelf | None = None,
-    copies: bool = False,
     store: Store | None = None,
 ) -> None:
     """Fills a folder from the source's `store`, or loads one. The same rows always give the same files.
 
     Raises `Unusable` without the sets of the arms, main outcome or censoring; `TableError` for faulty tables.
     """
-    with opening.opened(store or source, allowance, folder / "spill", shelf, copies) as (engine, tables):
+    with opening.opened(store or source, allowance, folder / "spill") as (engine, tables):
         tables.store.check(access)
         resolved = vocabulary.resolve(engine, tables, design, access)
         find_matches(engine, tables, design, resolved)
@@ -63,9 +60,8 @@ def compile_cohort(
             engine.run(f"DROP TABLE {used}")
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())
-        records.gather(engine, tables, design, access)
+        unmapped = read_covariates(engine, tables, design, access, len(keys), folder)
         sparse = _write_sparse(engine, design, folder / "sparse")
-        write_history(engine, tables, len(keys), folder)
         vocabulary_version, release = vocabulary.versions(engine, tables)
         struck = accounts.set_patients(engine, design)
         recorded = records.set_people(engine, tables, design, resolved)
@@ -75,8 +71,8 @@ def compile_cohort(
             set_hashes=resolved.hashes,
             set_patients={name: struck[name] for name in design.named},
             measurement_names=_measurement_names(engine, tables, sparse),
-            unmapped=records.unmapped(engine),
-            people=records.people(engine, tables),
+            unmapped=unmapped,
+            people=tables.store.arrays("people").size,
             outcomes={name: recorded[name] for name in design.outcomes},
             domains=tuple(
                 each for each in access.domains if tables.has_rows(cdm.EVENTS[each]) and each not in unseen

@@ -1,11 +1,10 @@
-"""An embedded DuckDB that keeps to a site's limits, and can open only the site's own files.
+"""An embedded DuckDB that keeps to a site's limits, and can open no file.
 
 Queries are fixed text. Whatever an analyst wrote reaches them as numbers, in tables or as parameters.
 """
 
-import glob
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -47,16 +46,6 @@ class Engine:
         folder = self._spill / _FILES
         folder.mkdir(parents=True, exist_ok=True)
         return folder
-
-    def attach_bulk(self, plain_bytes: int) -> None:
-        """Makes the database `bulk`, for rows that are written once and read often.
-
-        If they would not fit in memory it is a compressed file, which is a third of what they would spill.
-        """
-        where = ":memory:"
-        if plain_bytes > self.memory_bytes:
-            where = str(self.folder() / "bulk.duckdb")
-        self.run(f"ATTACH {quoted(where)} AS bulk")
 
     def run(self, query: str, **parameters: object) -> None:
         self.watched(lambda: self._connection.execute(query, parameters))
@@ -113,8 +102,8 @@ class Engine:
 
 
 @contextmanager
-def engine(allowance: Allowance, spill: Path, readable: Iterable[Path] = ()) -> Iterator[Engine]:
-    """What does not fit in memory goes to the folder `spill`. Only files in the `readable` folders open."""
+def engine(allowance: Allowance, spill: Path) -> Iterator[Engine]:
+    """What does not fit in memory goes to the folder `spill`. No other file opens."""
     settings: dict[str, Any] = {
         "threads": allowance.threads,
         "memory_limit": f"{allowance.memory_mb}MiB",
@@ -127,11 +116,8 @@ def engine(allowance: Allowance, spill: Path, readable: Iterable[Path] = ()) -> 
         "preserve_insertion_order": False,
     }
     with _cleared(spill), duckdb.connect(config=settings) as connection, ThreadPoolExecutor(1) as runner:
-        folders = [str(each) for each in (spill, *readable)]
-        # DuckDB checks a file's name before it expands the pattern, and again after.
-        connection.execute("SET allowed_directories = ?", [[*folders, *map(glob.escape, folders)]])
         connection.execute(
-            "SET enable_progress_bar = false; SET TimeZone = 'UTC'; SET enable_external_file_cache = false; "
+            "SET enable_progress_bar = false; SET TimeZone = 'UTC'; "
             "SET enable_external_access = false; SET lock_configuration = true"
         )
         try:
@@ -148,11 +134,6 @@ def _cleared(spill: Path) -> Iterator[None]:
     finally:
         if (spill / _FILES).exists():
             shutil.rmtree(spill)
-
-
-def quoted(text: str) -> str:
-    """A file's name as an SQL literal."""
-    return "'" + text.replace("'", "''") + "'"
 
 
 def _as_arrays(table: Any) -> dict[str, NDArray[Any]]:

@@ -15,7 +15,6 @@ from fedeffect.data.sources.texts import as_text
 from fedeffect.study.codes import is_numeral
 from fedeffect.study.table import USUAL_BLANKS, fold
 
-SQL_TYPES = {"id": "BIGINT", "day": "INTEGER", "number": "DOUBLE", "text": "VARCHAR"}
 _TYPES = {"id": pa.int64(), "day": pa.int32(), "number": pa.float64(), "text": pa.string()}
 _WANTED = {
     "id": "a whole number",
@@ -61,9 +60,8 @@ class Spelling(NamedTuple):
         return zones.Reading(self.time_zone, dict(self.times).get(column), self.is_from_server)
 
 
-def schema(table: CdmTable) -> Any:
-    """Of what `typed` gives."""
-    return pa.schema({name: _TYPES[field.kind] for name, field in table.fields.items()})
+def types(table: CdmTable) -> dict[str, Any]:
+    return {name: _TYPES[field.kind] for name, field in table.fields.items()}
 
 
 def check_columns(table: CdmTable, columns: Collection[str], where: object) -> None:
@@ -78,26 +76,23 @@ def check_columns(table: CdmTable, columns: Collection[str], where: object) -> N
 def typed(
     table: CdmTable, stored: dict[str, Any], spelling: Spelling, readings: Readings, where: object
 ) -> Any:
-    """One batch, from its columns by name. An extra one that cannot be read is taken out of `stored`."""
-    rows = max(map(len, stored.values()), default=0)
+    """One batch's columns, from those by name. An extra one that cannot be read is taken out of `stored`."""
     columns = {}
     for name, field in table.fields.items():
+        if (cells := stored.get(field.column)) is None:
+            continue
         is_on_own_clock = field.kind != "day" or not field.is_extra or field.column in dict(spelling.times)
         clock = (field if is_on_own_clock else table.fields["day"]).column
         try:
-            cells = stored.get(field.column, pa.nulls(rows))
             columns[name] = _values(field, cells, spelling, readings.get(clock) or spelling.reading(clock))
         except reading.UNREADABLE as error:
             if field.is_extra:
                 del stored[field.column]
-                columns[name] = pa.nulls(rows, _TYPES[field.kind])
             elif field.kind == "day" and field.is_optional:
-                columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), rows)
+                columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), len(cells))
             else:
                 fault = fault_of(table, name, error)
                 raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
-    if "concept" in columns and not table.is_vocabulary:  # so that its source concept can still place it
-        columns["concept"] = columns["concept"].fill_null(0)
     return pa.table(columns)
 
 
@@ -139,6 +134,8 @@ def _converted(field: Field, cells: Any, spelling: Spelling, clock: zones.Readin
         return reading.as_ids(cells)
     if field.kind == "text":
         return pc.utf8_trim_whitespace(cells.cast(pa.string()))
+    if field.kind == "day" and cells.type == pa.date32() and not spelling.missing:
+        return datetimes.within_time(cells).view(_TYPES["day"])
     if spelling.missing:
         cells = reading.blanked(cells, spelling.missing)
     if field.kind == "number":

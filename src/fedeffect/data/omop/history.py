@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.data.omop.pages import ranges
 from fedeffect.exact import native
 from fedeffect.exact.sparse import SparseFlags, concept_hashes
 from fedeffect.study.omop.events import Cells, Rows
@@ -79,7 +80,7 @@ class StoredHistory:
                 firsts, stops, entries, places, np.array(masks, np.uint8), starts, columns
             )
             return SparseFlags(starts, columns[: starts[-1]], width)
-        entries = entries[_ranges(firsts, lengths)]
+        entries = entries[ranges(firsts, lengths)]
         moved = places[entries >> WINDOW_BITS].astype(np.int64)
         words = np.repeat(np.arange(len(rows)) << 32, lengths) | moved << WINDOW_BITS | entries & _WINDOW_MASK
         words = united(words[words >= 0])
@@ -107,14 +108,9 @@ def with_ancestors(words: Words, rows: range, ancestry: SparseFlags) -> tuple[Wo
         given = starts - starts[0], words.astype(np.uint32), ancestry.starts, ancestry.columns
         native.kernels.with_ancestors(*given, starts, entries)
         return starts, entries[: starts[-1]]
-    ancestors = ancestry.columns[_ranges(ancestry.starts[places], counts)].astype(np.int64)
+    ancestors = ancestry.columns[ranges(ancestry.starts[places], counts)].astype(np.int64)
     spread = united(np.sort(np.repeat(words - (places << WINDOW_BITS), counts) | ancestors << WINDOW_BITS))
     return np.searchsorted(spread, edges), spread.astype(np.uint32)
-
-
-def _ranges(firsts: NDArray[np.int64], lengths: NDArray[np.int64]) -> NDArray[np.int64]:
-    """The numbers in those ranges, one after another."""
-    return np.arange(lengths.sum()) + np.repeat(firsts - (lengths.cumsum() - lengths), lengths)
 
 
 def _places_of(words: Words) -> NDArray[np.int64]:

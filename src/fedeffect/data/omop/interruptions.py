@@ -9,7 +9,7 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import LEAST_DAYS, Outage, Witnesses, find_outages
-from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import Domain
@@ -31,7 +31,6 @@ def note_outages(
     resolved: Resolved,
     access: Access,
     witnesses: Witnesses,
-    among: Among,
 ) -> Interruptions:
     """Fills the table `outages (paused, resumed, hides_past, ends_follow_up)` with the rest."""
     main, *others = design.outcomes
@@ -41,12 +40,12 @@ def note_outages(
     before = _tables_of(design, resolved, {*design.named} - idle) - {cdm.DEATH.name}
     history = {cdm.EVENTS[domain].name: domain for domain in access.domains}
     of_others = {name: _tables_of(design, resolved, [name]) - after for name in others}
+    [studied] = engine.arrays("SELECT concept FROM members").values()
     left = Interruptions({name: [] for name in others}, set())
     for table in (
         each for each in cdm.TABLES if each.name in before.union(after, history, *of_others.values())
     ):
-        studied = "concept IN (SELECT concept FROM members)" if "concept" in table.fields else "true"
-        for outage in find_outages(engine, tables, table, witnesses, among, studied):
+        for outage in find_outages(tables, table, witnesses, studied):
             hidden = _share_with_hidden_past(outage, witnesses)
             hides_past = hidden > 0 and table.name in before
             if hidden and not hides_past and table.name in history:

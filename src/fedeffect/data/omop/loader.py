@@ -12,13 +12,16 @@ from pathlib import Path
 from typing import Any, Protocol
 
 import msgspec
-import pyarrow.parquet as pq
+import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from fedeffect.data.omop import cdm, clocks, exports, fields, files, postgres, strays
+from fedeffect.data.omop import cdm, clocks, derived, exports, fields, files, postgres, strays
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Allowance
-from fedeffect.data.omop.store import INDEX, Fault, Index, Store, StoredFile, checksum
+from fedeffect.data.omop.pages import Page
+from fedeffect.data.omop.sorting import Writer
+from fedeffect.data.omop.store import INDEX, Fault, Index, Store, StoredTable
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources import zone_guesses
 from fedeffect.data.sources.cells import NO_DECIMAL_MARK, decimal_marks
@@ -27,9 +30,11 @@ from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.data.sources.texts import as_text
 from fedeffect.data.sources.zone_evidence import Tally
 from fedeffect.dictionary.guesses import Guess
-from fedeffect.exact.message import sha256
 from fedeffect.support import checked, checkpoints
 from fedeffect.support.threads import Threads
+
+_THREAD_MB = 100  # that a thread holds as it reads
+_ROW_BYTES = 200  # of a row that is being merged
 
 
 class Reader(Protocol):
@@ -59,29 +64,37 @@ class Reader(Protocol):
 @dataclass
 class _Copy:
     reader: Reader
-    path: Path
+    writer: Writer
+    place: int
     columns: tuple[str, ...] = ()
     rows: int = 0
+    pages: list[Page] = field(default_factory=list)
     tallies: dict[str, Tally] = field(default_factory=dict)
     marks: set[str] | None = None
     """As `cells.decimal_marks`, where the mark is in question."""
 
     def write(self, spelling: fields.Spelling, readings: fields.Readings) -> None:
+        self.pages = [
+            replace(page, part=self.place) for page in self.writer.write(self._typed(spelling, readings))
+        ]
+
+    def _typed(self, spelling: fields.Spelling, readings: fields.Readings) -> Iterator[Any]:
         table, where, batches = self.reader.table, self.reader.where, self.reader.batches()
         first = next(batches)
         fields.check_columns(table, first, where)
         self.columns, self.rows, self.tallies = tuple(sorted(first)), 0, clocks.tallies(table, spelling)
-        with pq.ParquetWriter(self.path, fields.schema(table)) as writer:
-            for batch in chain([first], batches) if self.columns else ():
-                checkpoints.check()
-                rows = fields.typed(table, batch, spelling, readings, where)
-                for column in self.tallies.keys() & batch.keys():
-                    clocks.count(self.tallies[column], batch[column], spelling)
-                if self.reader.may_have_decimal_commas and not spelling.decimal:
-                    self._note_marks(batch)
-                self.columns = tuple(column for column in self.columns if column in batch)
-                writer.write_table(rows)
-                self.rows += len(rows)
+        for batch in chain([first], batches) if self.columns else ():
+            checkpoints.check()
+            rows = fields.typed(table, batch, spelling, readings, where)
+            for column in self.tallies.keys() & batch.keys():
+                clocks.count(self.tallies[column], batch[column], spelling)
+            if self.reader.may_have_decimal_commas and not spelling.decimal:
+                self._note_marks(batch)
+            self.columns = tuple(column for column in self.columns if column in batch)
+            self.rows += len(rows)
+            if table is cdm.RELATIONSHIP:
+                rows = rows.filter(pc.is_in(rows["kind"], pa.array(cdm.MAPPINGS)))
+            yield self.writer.coded(rows)
 
     def _note_marks(self, batch: dict[str, Any]) -> None:
         for each in self.reader.table.fields.values() if self.marks != {"."} else ():
@@ -93,40 +106,62 @@ class _Copy:
             elif marks and marks != {"."}:
                 del batch[each.column]
 
-    def stored(self) -> StoredFile:
-        return StoredFile(self.path.name, self.columns, self.rows, checksum(self.path))
-
 
 def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, object | None]:
     """Fills an empty folder. Also gives the source's `sources.state`, of the very rows that were read."""
-    faults: dict[str, Fault] = {}
-    opened = postgres.opened if source.postgres else files.opened
-    with opened(source) as (readers, state, written), Threads(allowance.threads) as pool:
-        each = map if source.postgres else pool.map  # a database has one connection
-        copies = [_Copy(reader, folder / sha256(reader.where.encode())[:24]) for reader in readers]
-        guesses = _write(copies, fields.Spelling.of(source), faults, each)
-        sound = [copy for copy in copies if copy.reader.table.name not in faults]
-        stored = dict(zip((copy.path for copy in sound), pool.map(_Copy.stored, sound), strict=True))
-        parts = pool.map(lambda copy: copy.reader.part(copy.rows if copy.path in stored else None), copies)
-        tables = {
-            name: tuple(stored[copy.path] for copy in own if copy.path in stored)
-            for name, own in _by_table(copies).items()
-        }
-        store = Store(
-            folder,
-            Index(tables=tables, faults=dict(faults), parts=tuple(parts), written=written, guesses=guesses),
-        )
-    for copy in copies:
-        if copy.path not in stored:
-            copy.path.unlink(missing_ok=True)
-    if not source.postgres:
-        faults |= _misplaced(store, source, _by_table(sound), allowance)
-    for table in cdm.TABLES:
-        if table.is_extra and faults.pop(table.name, None) is not None:
-            tables.pop(table.name, None)
-    index = replace(store.index, tables=tables, faults=faults)
-    checked.write(folder / INDEX, [msgspec.json.encode(index)])
+    threads = max(min(allowance.threads, allowance.memory_mb // _THREAD_MB), 1)
+    with Threads(threads) as pool:
+        store, writers, copies, state = _read(source, folder, pool)
+        index = store.index
+        if not source.postgres:
+            index.faults.update(_misplaced(store, source, copies, allowance))
+        for name, writer in writers.items():
+            if name in index.faults:
+                writer.path.unlink()
+                index.tables[name] = StoredTable((), ())
+                if writer.table.is_extra:
+                    del index.tables[name], index.faults[name]
+            else:
+                most_rows = (allowance.memory_mb << 20) // threads // _ROW_BYTES
+                pages = writer.in_order(index.tables[name].pages, most_rows, pool.map)
+                index.tables[name] = replace(index.tables[name], pages=tuple(pages))
+        if index.faults.keys() <= {table.name for table in cdm.EVENTS.values()}:  # or no study can be made
+            with engine(allowance, folder / "spill") as running:
+                derived.derive(running, Tables(store, running), pool.map)
+    checked.write(folder / INDEX, [msgspec.msgpack.encode(index)])
     return Store(folder, index), state
+
+
+def _read(
+    source: Source, folder: Path, pool: Threads
+) -> tuple[Store, dict[str, Writer], dict[str, list[_Copy]], object | None]:
+    """The store's pages are in the order of the source."""
+    faults: dict[str, Fault] = {}
+    opened: Callable[..., Any] = postgres.opened if source.postgres else files.opened
+
+    with opened(source) as (readers, state, written):
+        writers = {each.table.name: Writer(each.table, folder / each.table.name) for each in readers}
+        copies = [_Copy(reader, writers[reader.table.name], at) for at, reader in enumerate(readers)]
+        each = map if source.postgres else pool.map  # a database has one connection
+        guesses = _write(copies, fields.Spelling.of(source), faults, each)
+        parts = tuple(
+            pool.map(
+                lambda copy: copy.reader.part(None if copy.reader.table.name in faults else copy.rows), copies
+            )
+        )
+    tables = {
+        name: StoredTable(
+            tuple(copy.columns for copy in own), tuple(page for copy in own for page in copy.pages)
+        )
+        for name, own in _by_table(copies).items()
+    }
+    store = Store(
+        folder, Index(tables=tables, faults=faults, parts=parts, written=written, guesses=guesses, arrays={})
+    )
+    for name, writer in writers.items():
+        if writer.table.is_coded and name not in faults:
+            store.put(f"{name}.codings", *writer.codings.pairs())
+    return store, writers, {name: own for name, own in _by_table(copies).items() if name not in faults}, state
 
 
 def _by_table(copies: Sequence[_Copy]) -> dict[str, list[_Copy]]:
@@ -190,13 +225,17 @@ def _misplaced(
         return faults
     if not others and all(len(own) == 1 for own in copies.values()):
         return faults
-    with engine(allowance, store.folder / "spill", [store.folder]) as running:
-        tables = Tables(store)
+    with engine(allowance, store.folder / "spill") as running:
+        tables = Tables(store, running)
         others = strays.of_this_database(running, tables, others, source)
         for table in (each for each in cdm.TABLES if each.name not in store.index.faults):
             with _noted(faults, table.name):
                 if "repeated parts" not in source.accept:
-                    places = [Path(copy.reader.where) for copy in copies.get(table.name, ())]
+                    places = {
+                        Path(each.reader.where): each.place
+                        for each in copies.get(table.name, ())
+                        if each.rows
+                    }
                     exports.check_one_export(running, store, table, places)
                 strays.check(running, tables, table, others, source)
     return faults

@@ -27,6 +27,7 @@ from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 from fedeffect.study.omop.reasons import REASONS
 
+_READ = ("person", "concept", "day", "value", "unit", "result", "status", "type")
 _HAS_SUPPLY = "supply > 0 AND supply < 1e9"
 _LAST_DAYS: dict[Domain, str] = {
     "drug": f"""CASE WHEN (last_day >= day AND NOT is_never(last_day)) OR last_day = {cdm.UNREAD}
@@ -128,7 +129,8 @@ def _add(
     for domain in resolved.domains_of(names):
         table = cdm.EVENTS[domain]
         lasts = domain in _LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
-        rows = records_of(tables, domain, people or Among("concept", "SELECT concept FROM sought"))
+        read = [*_READ, *("last_day", "supply") * (lasts or domain == "visit")]
+        rows = records_of(tables, domain, Among("concept", "SELECT concept FROM sought"), people, fields=read)
         last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
         result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
         position = _POSITION if domain == "condition" and is_ranked else "NULL"
@@ -138,8 +140,7 @@ def _add(
             SELECT place, person, concept, day, {last_day}, $domain, {value_and_unit(table)}, {position},
                 {result}, {has_end}, reason
             FROM {rows} JOIN sought USING (concept)
-            WHERE (reason IS NULL OR {is_near})
-                AND person {f"IN ({people.query})" if people else "NOTNULL"}""",
+            WHERE (reason IS NULL OR {is_near}) AND person NOTNULL""",
             domain=DOMAINS.index(domain),
         )
         is_unread = f"last_day = {cdm.UNREAD} AND missed IS NULL AND {in_sets(design, lasting)}"

@@ -6,7 +6,7 @@ from typing import Literal
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.standard import maps_to, records_of
+from fedeffect.data.omop.standard import maps_to
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved, names_of
 from fedeffect.study.omop.design import Design
@@ -44,10 +44,10 @@ def other_visits(engine: Engine, tables: Tables, design: Design, resolved: Resol
         return
     elsewhere = tables.read(cdm.ANCESTOR, Among("ancestor", _ELSEWHERE))
     unmapped = "SELECT 0 UNION FROM unplaced"
+    engine.put("kinds", dict(zip(("concept", "lasts"), tables.store.arrays("visits"), strict=True)))
     engine.run(
         f"""INSERT INTO near SELECT unnest($admissions::BIGINT[]), concept, concept IN ({unmapped}) FROM (
-            SELECT concept FROM {records_of(tables, "visit", None)} GROUP BY concept
-            HAVING avg((last_day > day AND NOT is_never(last_day))::INT) > 0.5 OR concept IN ({unmapped})
+            SELECT concept FROM kinds WHERE lasts = 1 OR concept IN ({unmapped})
             EXCEPT SELECT descendant FROM {elsewhere} EXCEPT ({_ELSEWHERE})
         ) WHERE concept <> {EMERGENCY_AND_INPATIENT}
         UNION SELECT unnest($either::BIGINT[]), {EMERGENCY_AND_INPATIENT}, false""",

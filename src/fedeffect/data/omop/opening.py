@@ -6,29 +6,18 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fedeffect.data.omop.engine import Engine, engine
-from fedeffect.data.omop.extracts import Extracts
 from fedeffect.data.omop.loader import load
 from fedeffect.data.omop.manifest import Allowance
-from fedeffect.data.omop.shelf import Shelf
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources.source import Source
 
 
 @contextmanager
-def opened(
-    tables: Store | Source,
-    allowance: Allowance,
-    spill: Path,
-    shelf: Shelf | None = None,
-    copies: bool = False,
-) -> Iterator[tuple[Engine, Tables]]:
+def opened(tables: Store | Source, allowance: Allowance, spill: Path) -> Iterator[tuple[Engine, Tables]]:
     """A source is first loaded into a scratch folder beside `spill`."""
-    with (
-        _loaded(tables, allowance, spill.parent) as store,
-        engine(allowance, spill, [store.folder]) as running,
-    ):
-        yield running, Extracts(store, running, shelf, copies) if shelf else Tables(store)
+    with _loaded(tables, allowance, spill.parent) as store, engine(allowance, spill) as running:
+        yield running, Tables(store, running)
 
 
 @contextmanager

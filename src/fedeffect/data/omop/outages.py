@@ -11,9 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.standard import records_of
-from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.omop.pages import run_starts
+from fedeffect.data.omop.tables import Tables
 from fedeffect.exact.maths import log, total
 
 WITNESSES = 20_000
@@ -26,6 +25,8 @@ _TRICKLE, _LULL = 0.1, 0.4  # shares of the usual rate: of a feed that has faile
 _EDGE_DAYS = 180  # on each side of the start or end of a trickle
 _MOST_TRICKLES = 4
 _EVER = 2**30
+_EARLIEST = 2**20  # days before 1970, which no date reaches
+_LOTS = 1_000_003
 
 Days = NDArray[np.int64]
 
@@ -70,20 +71,12 @@ class _Counts(NamedTuple):
 
 
 def find_outages(
-    engine: Engine,
-    tables: Tables,
-    table: cdm.CdmTable,
-    witnesses: Witnesses,
-    among: Among,
-    studied: str = "false",
+    tables: Tables, table: cdm.CdmTable, witnesses: Witnesses, studied: Days | None = None
 ) -> list[Outage]:
-    """The records that meet the condition `studied` may truly come and go, so they show no trickle."""
+    """In a study, deaths and records of the `studied` concepts may truly come and go, so show no trickle."""
     if not len(witnesses.person) or not tables.has_rows(table):
         return []
-    records = tables.read(table, among)
-    for domain in (domain for domain, each in cdm.EVENTS.items() if each is table):
-        records = f"(FROM {records_of(tables, domain, among)} WHERE concept <> 0)"
-    dates, spells, by_date, by_stage = _count(engine, records, witnesses, studied)
+    dates, spells, by_date, by_stage = _count(tables, table, witnesses, studied)
     edges = np.concatenate([[-_EVER], dates.at, [_EVER]])
     gaps = (Outage(*edges[at : at + 2].tolist()) for at in np.flatnonzero(np.diff(edges) > LEAST_DAYS))
     found = [gap for gap in gaps if _evidence(witnesses, spells, gap, 0.0) >= _LEAST_EVIDENCE]
@@ -106,31 +99,43 @@ def find_outages(
     return found
 
 
-def _count(engine: Engine, records: str, witnesses: Witnesses, studied: str) -> Iterator[_Counts]:
+def _count(
+    tables: Tables, table: cdm.CdmTable, witnesses: Witnesses, studied: Days | None
+) -> Iterator[_Counts]:
     """Every date; one day of each spell, by stage; and the days with other records than those studied.
 
     Day 0 has a record by definition, so it counts only among the dates.
     """
-    engine.put("witnesses", witnesses._asdict())
-    engine.run(
-        f"""CREATE TEMP TABLE witnessed AS SELECT person, day, day - day0 AS stage,
-            bool_or(day <> day0 AND day BETWEEN first_day AND witnesses.last_day) AS is_read,
-            bool_or(NOT coalesce({studied}, false)) AS is_other
-        FROM {records} JOIN witnesses USING (person) WHERE day IS NOT NULL GROUP BY person, day, day0"""
-    )
-    by_lot = "((day::BIGINT + 1000000) * 2654435761 + abs(person % 1000003) * 40503) % 1000003"
-    for rows in (
-        "SELECT day FROM witnessed",
-        f"""SELECT stage FROM (
-            FROM witnessed WHERE is_read
-            QUALIFY row_number() OVER (PARTITION BY person, stage // {_SPELL_DAYS} ORDER BY {by_lot}) = 1
-        ) QUALIFY row_number() OVER (PARTITION BY day ORDER BY {by_lot}, person) <= {_A_DATE}""",
-        "SELECT day FROM witnessed WHERE is_read AND is_other",
-        "SELECT stage FROM witnessed WHERE is_read AND is_other",
-    ):
-        query = f"SELECT key::BIGINT AS key, count(*) AS days FROM ({rows}) keys(key) GROUP BY 1 ORDER BY 1"
-        yield _Counts(*engine.arrays(query).values())
-    engine.run("DROP TABLE witnesses; DROP TABLE witnessed")
+    order = np.argsort(witnesses.person, kind="stable")
+    people, day0, first_day, last_day = (each[order].astype(np.int64) for each in witnesses)
+    concepts = tables.meanings(table).concept
+    is_other = ~np.isin(concepts, () if studied is None else studied if table.is_coded else 0)
+    ever, tickets = np.full(len(people), _EVER), abs(np.fmod(people, _LOTS)) * 40503
+    dates, others, stages, draws = ([np.zeros(0, np.int64)] for _ in range(4))
+    for picks in tables.picks(table, people, (concepts != 0) | (not table.is_coded), (-ever, ever)):
+        words = np.sort(
+            picks.places.take(picks.owners) << 32
+            | (picks.days + _EARLIEST) << 1
+            | ~is_other.take(picks.meanings)
+        )
+        words = words[run_starts(words >> 1)]
+        owners, days = words >> 32, (words >> 1 & 0x7FFFFFFF) - _EARLIEST
+        dates.append(days)
+        stage = days - day0[owners]
+        read = np.flatnonzero((stage != 0) & (days >= first_day[owners]) & (days <= last_day[owners]))
+        owners, days, stage, shows = owners[read], days[read], stage[read], words[read] & 1 == 0
+        others.append(days[shows])
+        stages.append(stage[shows])
+        lots = ((days + 1_000_000) * 2654435761 + tickets[owners]) % _LOTS
+        spells = run_starts((owners << 32) + np.sign(stage) * (abs(stage) // _SPELL_DAYS))
+        drawn = np.minimum.reduceat(lots << 32 | np.arange(len(lots)), spells) & 0xFFFFFFFF
+        draws.append((days[drawn] + _EARLIEST) << 41 | lots[drawn] << 21 | owners[drawn])
+    words = np.sort(np.concatenate(draws))
+    is_kept = np.ones(len(words), bool)
+    is_kept[_A_DATE:] = words[_A_DATE:] >> 41 != words[:-_A_DATE] >> 41
+    spelt = (words[is_kept] >> 41) - _EARLIEST - day0[words[is_kept] & (2**21 - 1)]
+    for found in (dates, [spelt], others, stages):
+        yield _Counts(*np.unique(np.concatenate(found), return_counts=True))
 
 
 def _evidence(witnesses: Witnesses, records: _Counts, outage: Outage, share: float) -> float:

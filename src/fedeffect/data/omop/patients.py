@@ -35,7 +35,6 @@ _LEAST_LOOKBACK = 365  # days before day 0 in which outages are sought
 IS_AGE = "age BETWEEN 0 AND CASE WHEN born IN (1899, 1900) THEN 100 ELSE 115 END"
 """Any other comes of a year that stands for unknown, as 0, 1900 and 9999 do."""
 EXPOSED = Among("person", "FROM exposed")
-"""Any design of these arms has its cohort among them, so all can share their extracts."""
 
 Dense = dict[str, NDArray[np.float32]]
 _Found = dict[str, NDArray[Any]]
@@ -57,7 +56,7 @@ def find_patients(
     observe(engine, tables, EXPOSED, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
     engine.put("outages", {"paused": (), "resumed": (), "hides_past": (), "ends_follow_up": ()})
     keys, found = _placed(engine, design, resolved)
-    left = note_outages(engine, tables, design, resolved, access, _witnesses(design, found), EXPOSED)
+    left = note_outages(engine, tables, design, resolved, access, _witnesses(design, found))
     [(has_outage,)] = engine.rows("SELECT count(*) > 0 FROM outages")
     if has_outage:
         keys, found = _placed(engine, design, resolved)

@@ -1,8 +1,4 @@
-"""Reads the cohort's records in one pass over each table, and sums them up in sparse columns.
-
-It leaves the table `records (row, concept, day, windows, domain, value, unit)`. Days count from day 0, and
-`windows` has a bit for each of the covariates' windows that holds the record.
-"""
+"""Sums up the cohort's `matches`, and what was `measured`, in sparse columns."""
 
 from collections.abc import Callable, Iterator
 from itertools import pairwise
@@ -15,10 +11,8 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.manifest import ENTRY, PRIOR, Access
+from fedeffect.data.omop.manifest import ENTRY, PRIOR
 from fedeffect.data.omop.matches import in_sets, value_and_unit
-from fedeffect.data.omop.patients import EXPOSED
-from fedeffect.data.omop.standard import records_of
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
@@ -27,7 +21,6 @@ from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 
 _BATCH_ROWS = 1 << 18
-_PATIENT_BYTES = 4096  # about 140 rows of `records`, before they are compressed
 _TAKES = ("any", "count", "latest", "days")
 _LATEST = "max((day, value))[2]"
 """Of several values on the last day, the largest, so that the order of rows never matters."""
@@ -42,47 +35,14 @@ class Entries(NamedTuple):
     entries: NDArray[np.void]
 
 
-def gather(engine: Engine, tables: Tables, design: Design, access: Access) -> None:
-    """A window keeps to the observation period of day 0. A concept set's records count wherever they are."""
-    [(patients,)] = engine.rows("SELECT count(*) FROM cohort")
-    engine.attach_bulk(patients * _PATIENT_BYTES)
-    engine.run(
-        """CREATE TABLE bulk.records (
-            row INTEGER, concept BIGINT, day INTEGER, windows UTINYINT, domain UTINYINT,
-            value FLOAT, unit BIGINT
-        );
-        CREATE TEMP VIEW records AS FROM bulk.records"""
-    )
-    spans = [window.days for window in design.windows]
-    is_near = f"after BETWEEN {min(map(min, spans)):d} AND {max(map(max, spans)):d}"
-    for domain in sorted(access.domains):
-        table = cdm.EVENTS[domain]
-        bits = [
-            f"(after BETWEEN {first:d} AND {last:d})::INT * {1 << at}"
-            for at, ((first, last), domains) in enumerate(design.windows)
-            if domain in domains
-        ]
-        windows = f"({' + '.join(bits) or 0}) * (after >= observed_from)::INT"
-        engine.run(
-            f"""INSERT INTO bulk.records
-            SELECT row, concept, day - day0 AS after, {windows} AS windows, $domain,
-                {value_and_unit(table)}
-            FROM {records_of(tables, domain, EXPOSED)} JOIN cohort USING (person)
-            WHERE {is_near} AND ({not access.barred} OR concept NOT IN (FROM barred))""",
-            domain=DOMAINS.index(domain),
-        )
-    engine.run(
-        """CREATE TEMP TABLE named AS
-            SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin
-            FROM matches JOIN cohort USING (person) WHERE day <= day0 + at_risk;
-        CREATE TEMP VIEW covariates AS FROM records
-        WHERE windows > 0 AND concept <> 0 AND concept NOT IN (SELECT concept FROM arms)"""
-    )
-
-
 def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     """Every set's flag, every outcome, every lookback, and the latest value of every measurement."""
     names = list(design.concepts)
+    engine.run(
+        """CREATE TEMP TABLE named AS
+        SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin
+        FROM matches JOIN cohort USING (person) WHERE day <= day0 + at_risk"""
+    )
     yield from _entries(
         engine,
         "SELECT DISTINCT place AS id, 0 AS unit, row, 1 AS value FROM named WHERE day < 0",
@@ -104,8 +64,10 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     yield from _covered_days(engine, design)
     yield from _entries(
         engine,
-        f"""SELECT concept AS id, unit, row, {_LATEST} AS value FROM covariates
-        WHERE domain = {DOMAINS.index("measurement")} AND value IS NOT NULL
+        f"""SELECT concept AS id, unit, row, {_LATEST} AS value
+        FROM (SELECT row, concept, day, {value_and_unit(cdm.EVENTS["measurement"])} FROM measured)
+            own(row, concept, day, value, unit)
+        WHERE value IS NOT NULL
             AND concept BETWEEN 1 AND {columns.LARGEST_ID} AND unit BETWEEN 0 AND {columns.LARGEST_ID}
         GROUP BY concept, unit, row""",
         columns.measurement,
@@ -129,7 +91,7 @@ def _qualified_patients(
         return {}
     engine.run(
         f"""CREATE TEMP TABLE struck AS SELECT DISTINCT place, person, domain
-        FROM matches SEMI JOIN {tables.read(cdm.PERSON)} USING (person)
+        FROM matches SEMI JOIN {tables.read(cdm.PERSON, fields=["person"])} USING (person)
         WHERE {in_sets(design, names)} AND (domain IS NOT NULL OR place NOT IN (SELECT place FROM members))"""
     )
     commonest_last = engine.rows(
@@ -142,20 +104,6 @@ def _qualified_patients(
     engine.run("DROP TABLE struck")
     places = {name: place for place, name in enumerate(design.concepts) if name in names}
     return {name: (patients.get(place, 0), domains.get(place)) for name, place in places.items()}
-
-
-def people(engine: Engine, tables: Tables) -> int:
-    return int(engine.rows(f"SELECT count(DISTINCT person) FROM {tables.read(cdm.PERSON)}")[0][0])
-
-
-def unmapped(engine: Engine) -> dict[Domain, tuple[int, int]]:
-    found = engine.rows(
-        """SELECT domain, sum(percent) // 100, count(*) FROM (
-            SELECT domain, 100 * count(*) FILTER (concept = 0) // count(*) AS percent
-            FROM records WHERE windows > 0 GROUP BY domain, row
-        ) GROUP BY domain ORDER BY domain"""
-    )
-    return {DOMAINS[domain]: (lacking, patients) for domain, lacking, patients in found}
 
 
 def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:

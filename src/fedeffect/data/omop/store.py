@@ -1,18 +1,24 @@
 """A site's own copy of its OMOP tables, which is all that studies read.
 
-`loader` makes it. Each part of the source is one Parquet file, with the names and types that queries use.
+`loader` makes it. Each table is one file of `pages`. Beside them are the arrays that `derived` works out.
 """
 
 import datetime
-from collections.abc import Iterable, Mapping
-from itertools import chain
+import fcntl
+import os
+from collections.abc import Hashable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import msgspec
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.pages import Page, Whole
 from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.dictionary.guesses import Guess
@@ -20,16 +26,14 @@ from fedeffect.exact.message import sha256
 from fedeffect.support import checked
 
 INDEX = "index"
-RULES = 1
+RULES = 2
 """Of loading. A release that could make another store of the same source raises it."""
 
 
-class StoredFile(Struct, frozen=True):
-    name: str
-    columns: tuple[str, ...]
-    """Those of the table's that the source's part has."""
-    rows: int
-    checksum: str
+class StoredTable(Struct, frozen=True):
+    parts: tuple[tuple[str, ...], ...]
+    """The columns that each of the source's parts has."""
+    pages: tuple[Page, ...]
 
 
 class Fault(Struct, frozen=True):
@@ -50,7 +54,7 @@ class Fault(Struct, frozen=True):
 
 
 class Index(Struct, frozen=True, kw_only=True):
-    tables: dict[str, tuple[StoredFile, ...]]
+    tables: dict[str, StoredTable]
     """A table that the source lacks is not listed."""
     faults: dict[str, Fault]
     parts: tuple[Part, ...]
@@ -58,54 +62,82 @@ class Index(Struct, frozen=True, kw_only=True):
     written: datetime.date
     """When the source's files last changed, or when its database was read."""
     guesses: tuple[Guess, ...] = ()
-
-
-def checksum(path: Path) -> str:
-    return sha256(checked.Checksums.of(path).blocks)
+    arrays: dict[str, tuple[int, checked.Checksums]]
+    """The number of arrays in each of the other files, and its checksums."""
 
 
 class Store:
+    """Safe for several threads, once it is loaded."""
+
     def __init__(self, folder: Path, index: Index) -> None:
         self.folder = folder
         self.index = index
-        self.version = sha256(msgspec.json.encode(index))
+        self.version = sha256(msgspec.msgpack.encode(index))
+        self.counts: dict[Hashable, Any] = {}
+        """Figures of the whole database, which later studies may use."""
+        self._arrays: dict[str, Whole] = {}
 
     @classmethod
     def open(cls, folder: Path) -> "Store":
-        """Raises `Damaged`. Its files are verified only as they are used."""
+        """Raises `Damaged`. Its files are verified only as they are read."""
         try:
-            return cls(folder, msgspec.json.decode(checked.read(folder / INDEX).data, type=Index))
+            return cls(folder, msgspec.msgpack.decode(checked.read(folder / INDEX).data, type=Index))
         except msgspec.DecodeError:
             raise checked.Damaged(folder / INDEX) from None
 
-    def verify(self, files: Iterable[StoredFile] | None = None) -> None:
-        """Reads these files, or else all. Raises `Damaged`."""
-        for file in chain(*self.index.tables.values()) if files is None else files:
-            if checksum(self.folder / file.name) != file.checksum:
-                raise checked.Damaged(self.folder / file.name)
+    def arrays(self, name: str) -> Whole:
+        """Those that were put under this name, as the rows of one array."""
+        if name not in self._arrays:
+            count, sums = self.index.arrays[name]
+            self._arrays[name] = sums.read(self.folder / name, 0, sums.size).view(np.int64).reshape(count, -1)
+        return self._arrays[name]
 
-    def files(self, table: cdm.CdmTable) -> tuple[StoredFile, ...]:
+    def put(self, name: str, *arrays: NDArray[Any]) -> None:
+        """Only while it is loaded. They are whole numbers, and equally long."""
+        data = np.array(arrays, np.int64).tobytes()
+        (self.folder / name).write_bytes(data)
+        self.index.arrays[name] = len(arrays), checked.Checksums.of_pieces([data])
+
+    def verify(self) -> None:
+        """Reads every file. Raises `Damaged`."""
+        for name, (_, sums) in self.index.arrays.items():
+            sums.read(self.folder / name, 0, sums.size)
+        for name, table in self.index.tables.items():
+            for page in table.pages:
+                page.sums.read(self.folder / name, 0, page.sums.size, base=page.at)
+
+    def table(self, table: cdm.CdmTable) -> StoredTable:
         """Raises the table's fault, if it has one."""
         if fault := self.index.faults.get(table.name):
             raise fault.error()
-        return self.index.tables.get(table.name, ())
+        return self.index.tables.get(table.name, StoredTable((), ()))
 
     def check(self, access: Access) -> None:
         """Raises the first fault of a table that studies may read."""
         for table in _readable(access):
-            self.files(table)
+            self.table(table)
 
     def guesses(self, access: Access) -> tuple[Guess, ...]:
         """Of the tables that studies may read."""
         columns = {field.column for table in _readable(access) for field in table.fields.values()}
         return tuple(each for each in self.index.guesses if each.column in columns)
 
-    def only(self, tables: Mapping[str, tuple[StoredFile, ...]]) -> "Store":
-        return Store(self.folder, msgspec.structs.replace(self.index, tables=dict(tables), parts=()))
+
+@contextmanager
+def held(folder: Path, *, alone: bool = False) -> Iterator[None]:
+    """Readers hold a store's folder, so that a refresh leaves it. Whoever deletes it must hold it `alone`.
+
+    That raises BlockingIOError if there is a reader. A lock ends with its holder, however that ends.
+    """
+    opened = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(opened, fcntl.LOCK_EX | fcntl.LOCK_NB if alone else fcntl.LOCK_SH)
+        yield
+    finally:
+        os.close(opened)
 
 
 def _readable(access: Access) -> list[cdm.CdmTable]:
-    closed = [
-        table for domain, table in (*cdm.EVENTS.items(), *cdm.ERAS.items()) if domain not in access.domains
-    ]
+    events = (*cdm.EVENTS.items(), *cdm.ERAS.items())
+    closed = [table for domain, table in events if domain not in access.domains]
     return [table for table in cdm.TABLES if table not in closed]

@@ -57,7 +57,8 @@ def check(engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stra
     if not (strays := [each for each in strays if each.table == table.name]):
         return
     compared = _compare(engine, tables, table, strays, source)
-    held = _records(table, tables.scan(table, None))
+    added = Among("concept", "SELECT concept FROM compared WHERE is_known AND NOT is_matched")
+    held = _records(table, tables.read(table, added if table.is_coded else None, fields=_identity(table)))
     missed = engine.rows(
         f"""SELECT sum(added), min(stray) FROM (
             SELECT concept, count(*) AS added, min(stray) AS stray FROM compared
@@ -88,7 +89,7 @@ def _compare(
         return len(rows)
 
     engine.run("DROP TABLE IF EXISTS strayed")
-    add(0, {})
+    engine.append("strayed", pa.schema(fields.types(lenient) | {"stray": pa.int64()}).empty_table())
     for at, stray in enumerate(strays):
         place = Path(stray.version.path)
         for file in _readable(place, engine):
@@ -101,8 +102,9 @@ def _compare(
             except TableError:
                 if stray.is_alongside:
                     raise folder.misplaced(table.name, Path(stray.version.path)) from None
-    own = _records(table, tables.scan(table, Among("person", "SELECT person FROM strayed")))
-    people = tables.scan(cdm.PERIOD if table is cdm.PERSON else cdm.PERSON, None)
+    strayed = Among("person", "SELECT person FROM strayed")
+    own = _records(table, tables.read(table, strayed, fields=_identity(table)))
+    people = tables.read(cdm.PERIOD if table is cdm.PERSON else cdm.PERSON, strayed, fields=["person"])
     engine.run(
         f"""CREATE OR REPLACE TEMP TABLE compared AS SELECT stray, concept, EXISTS (
                 FROM {own} own WHERE own.person = other.person AND own.concept = other.concept

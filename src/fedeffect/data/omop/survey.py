@@ -13,8 +13,9 @@ from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.history import WINDOW_BITS
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import Witnesses, find_outages
+from fedeffect.data.omop.pages import NO_DAY, is_among
 from fedeffect.data.omop.periods import observe
-from fedeffect.data.omop.standard import describe_people, prepare, records_of
+from fedeffect.data.omop.standard import Calendar, calendar_of, describe_people, prepare, records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.events import CORE_DOMAINS, Domain
@@ -26,7 +27,7 @@ _ONE_IN = 40
 
 _SAMPLED = Among("person", "SELECT person FROM sampled")
 _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
-_PERSON_BYTES = 5120  # about 300 records, before they are compressed
+_CHECKED = ("person", "concept", "is_mapped_anew", "day", "last_day", "supply", "value", "unit")
 _MANY, _LEAST_IN_A_YEAR = 0.1, 100  # a share, and a number of records; judgements
 _CORE_TABLES = {cdm.EVENTS[domain].name for domain in CORE_DOMAINS}
 
@@ -64,11 +65,8 @@ class Fault(NamedTuple):
 
 def draw_sample(engine: Engine, tables: Tables) -> Sample:
     """Leaves the tables `people` and `sampled`."""
-    engine.run(
-        f"""CREATE TEMP TABLE people AS SELECT DISTINCT person FROM {tables.read(cdm.PERSON)}
-            WHERE person IS NOT NULL"""
-    )
-    [(people,)] = engine.rows("SELECT count(*) FROM people")
+    engine.put("people", {"person": tables.store.arrays("people")[0]})
+    people = tables.store.arrays("people").size
     if not people:
         raise TableError("The table person has no rows.")
     size = max(min(people, SAMPLED_PEOPLE), people // _ONE_IN)
@@ -80,37 +78,28 @@ def draw_sample(engine: Engine, tables: Tables) -> Sample:
 
 
 def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
-    """It scans each table once."""
     sample = draw_sample(engine, tables)
-    prepare(engine, tables, access.domains)
-    engine.attach_bulk(sample.sampled * _PERSON_BYTES)
-    engine.run(
-        """CREATE TABLE bulk.held (row INTEGER, concept BIGINT);
-        CREATE TEMP VIEW held AS FROM bulk.held"""
-    )
-    for domain in access.domains:
-        engine.run(
-            f"""INSERT INTO bulk.held SELECT row, concept
-            FROM {records_of(tables, domain, _SAMPLED)} JOIN sampled USING (person)"""
-        )
-    return Survey(
-        _inventory(engine, tables, access, sample),
-        unenforceable(engine, tables, access),
-    )
+    return Survey(_inventory(engine, tables, access, sample), unenforceable(engine, tables, access))
 
 
 def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -> Inventory:
     """A barred concept is left out, with its descendants and its ancestors, whose counts would show it."""
     engine.put("listed", {"id": access.barred})
-    engine.run(
-        """CREATE TEMP VIEW covariates AS SELECT row, concept, 1 AS windows FROM held WHERE concept <> 0;
-        CREATE TEMP TABLE arms (concept BIGINT)"""
-    )
-    histories = Histories(engine, tables)
-    patients = np.zeros(len(histories.concepts), np.int64)
-    for _, entries in histories.batches(sample.sampled):
+    [people] = engine.arrays(f"{_SAMPLED.query} ORDER BY person").values()
+    histories, seen = Histories(engine, tables.store, sample.sampled), set()
+    for table in filter(tables.has_rows, (cdm.EVENTS[domain] for domain in access.domains)):
+        concepts, [places] = tables.meanings(table).concept, tables.store.arrays(f"{table.name}.places")
+        is_seen = np.zeros(len(concepts), bool)
+        for picks in tables.picks(table, people, concepts != 0):
+            histories.add(picks.places.take(picks.owners), places.take(picks.meanings), 1)
+            is_seen[picks.meanings] = True
+        seen.update(concepts[is_seen].tolist())
+    concepts, batches = histories.spread(np.zeros(0, np.int64))
+    patients = np.zeros(len(concepts), np.int64)
+    for _, entries in batches:
         patients += np.bincount(entries >> WINDOW_BITS, minlength=len(patients))
-    engine.put("counts", {"concept": histories.concepts, "patients": patients})
+    engine.put("counts", {"concept": concepts, "patients": patients})
+    engine.put("seen", {"concept": [*seen]})
     if access.barred:
         among = Among("descendant", "SELECT concept FROM seen UNION SELECT id FROM listed")
         engine.run(
@@ -148,7 +137,7 @@ def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:
     dated = [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)]
     yield from _of_periods(engine, tables, dated)
     for table in dated:
-        yield from _of_unusable(engine, tables, table)
+        yield from _of_unusable(tables, table, calendar_of(tables, access.domains))
     engine.run(f"CREATE TEMP TABLE deaths AS FROM {tables.read(cdm.DEATH, _SAMPLED)} WHERE {_IN_SAMPLE}")
     [(conflicts,)] = engine.rows(
         "SELECT count(*) FROM (FROM deaths SELECT 1 GROUP BY person HAVING min(day) < max(day))"
@@ -188,7 +177,7 @@ def _of_outages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -
     )
     witnesses = Witnesses(*(found[name].astype(np.int64) for name in ("person", "day0", "day0", "last_day")))
     for table in dated:
-        for outage in find_outages(engine, tables, table, witnesses, _SAMPLED):
+        for outage in find_outages(tables, table, witnesses):
             yield Fault(
                 table.name,
                 f"It has no records {outage.in_words()}, or next to none with a standard concept, though "
@@ -196,13 +185,15 @@ def _of_outages(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -
             )
 
 
-def _of_unusable(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterator[Fault]:
+def _of_unusable(tables: Tables, table: cdm.CdmTable, calendar: Calendar) -> Iterator[Fault]:
     """In the whole table, since a record of nobody is in no sample."""
-    [(undated, misdated, unjoined)] = engine.rows(
-        f"""SELECT count(*) - count(day), count(day) FILTER (is_undated(day)),
-            count(*) - count(people.person)
-        FROM {tables.read(table)} LEFT JOIN people USING (person)"""
-    )
+    if not tables.has_rows(table):
+        return
+    days, records = tables.store.arrays(f"{table.name}.days")
+    undated = records[days == NO_DAY].sum()
+    misdated = records[calendar.is_undated(days)].sum() - undated
+    [people] = tables.store.arrays("people")
+    unjoined = records.sum() - sum(rows[is_among(ids, people)].sum() for ids, rows in tables.keys(table))
     if undated:
         yield Fault(table.name, f"Records with no date, which are left out: {undated:,}.")
     if misdated:
@@ -214,8 +205,9 @@ def _of_unusable(engine: Engine, tables: Tables, table: cdm.CdmTable) -> Iterato
 
 def _of_periods(engine: Engine, tables: Tables, dated: Iterable[cdm.CdmTable]) -> Iterator[Fault]:
     unended = observe(engine, tables, _SAMPLED, dated)
+    everyone = tables.read(cdm.PERIOD, fields=["person"])
     [(strangers, unobserved, joined)] = engine.rows(
-        f"""SELECT (SELECT count(*) FROM {tables.read(cdm.PERIOD)} ANTI JOIN people USING (person)),
+        f"""SELECT (SELECT count(*) FROM {everyone} ANTI JOIN people USING (person)),
             (SELECT count(*) FROM sampled ANTI JOIN observed USING (person)),
             (SELECT count(*) FROM periods WHERE first_day <= last_day) - (SELECT count(*) FROM observed)"""
     )
@@ -257,6 +249,7 @@ def _of_events(engine: Engine, tables: Tables, domain: Domain) -> Iterator[Fault
     has_no_unit = "value IS NOT NULL AND coalesce(unit, 0) = 0" if "unit" in table.fields else "false"
     is_unread = f"last_day = {cdm.UNREAD}" if "last_day" in table.fields else "false"
     year = "CASE WHEN NOT is_undated(day) THEN year(DATE '1970-01-01' + day) END"
+    rows = records_of(tables, domain, _SAMPLED, fields=_CHECKED)
     engine.run(
         f"""CREATE OR REPLACE TEMP TABLE yearly AS
         SELECT {year} AS year, count(*) AS records, count(*) FILTER (concept = 0) AS unmapped,
@@ -266,9 +259,10 @@ def _of_events(engine: Engine, tables: Tables, domain: Domain) -> Iterator[Fault
             count(*) FILTER ({is_open}) AS unended, count(*) FILTER ({is_open} AND {has_supply}) AS supplied,
             count(*) FILTER ({has_no_unit}) AS unitless, count(*) FILTER ({is_unread}) AS unread,
             list(DISTINCT person) FILTER (day > death + {cdm.DAYS_AFTER_DEATH}) AS dead
-        FROM {records_of(tables, domain, _SAMPLED)} JOIN persons USING (person)
+        FROM {rows} JOIN persons USING (person)
             LEFT JOIN (SELECT person, min(day) AS death FROM deaths GROUP BY person) USING (person)
-        GROUP BY 1"""
+        GROUP BY 1;
+        DROP TABLE {rows}"""
     )
     [(records, unmapped, remapped, unplaced, unborn, unended, supplied, unitless, unread, posthumous)] = (
         engine.rows(

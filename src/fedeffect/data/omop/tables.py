@@ -1,31 +1,79 @@
-"""A site's OMOP tables as queries see them: the same names and types, however they were saved."""
+"""A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time."""
 
-import glob
-from collections.abc import Hashable
+from collections.abc import Collection, Iterable, Iterator
+from itertools import count
 from typing import Any, NamedTuple
 
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from fedeffect.data.omop import pages
 from fedeffect.data.omop.cdm import CdmTable
-from fedeffect.data.omop.engine import quoted
-from fedeffect.data.omop.fields import SQL_TYPES
-from fedeffect.data.omop.shelf import Parts
+from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.fields import types
+from fedeffect.data.omop.pages import EVER, Page, Places, Stretch, Whole
 from fedeffect.data.omop.store import Store
+from fedeffect.support import checkpoints
+
+PICKED_ROWS = 1 << 20  # that are looked at together, if people are asked for many times each
+KEYLESS = range(0)
+"""In place of keys, it asks for the rows that have none."""
+_COPIED_ROWS = 1 << 18
+_names = count()
+
+Flags = NDArray[np.bool_]
 
 
 class Among(NamedTuple):
-    """Only rows whose field is among the ids of this query are needed. Others may come too."""
+    """Only rows whose field is among the ids of this query are needed. It is run at once."""
 
     field: str
     query: str
 
 
-class Tables:
-    def __init__(self, store: Store) -> None:
-        self.store = store
-        self._verified: set[str] = set()
-        self.counts: dict[Hashable, Any] = {}  # as `Shelf.counts`
+class Meanings(NamedTuple):
+    """What a table's codes stand for, in their order. A code has one meaning for each concept it maps to."""
 
-    def parts(self, table: CdmTable) -> Parts:
-        return {(file.name, file.checksum): file.rows for file in self.store.files(table)}
+    code: Whole
+    stored: Whole
+    source: Whole
+    concept: Whole
+    is_mapped_anew: Whole
+
+
+class Picks(NamedTuple):
+    """Rows of one page, in the order of their owners."""
+
+    stretch: Stretch
+    keys: Whole | None
+    """Of the owners. None if these rows have none."""
+    places: Whole
+    """Of the owners, among the keys that were asked for."""
+    rows: Places
+    owners: Places
+    meanings: Places
+    days: Places
+
+    def only(self, kept: NDArray[Any]) -> "Picks":
+        return Picks(*self[:3], *(each[kept] for each in self[3:]))
+
+    def whole(self, name: str) -> Whole:
+        """A blank is 0."""
+        values, cells = self.stretch.whole(name, self.rows)
+        return values if cells is None else values * (cells != 0)
+
+    def values(self, name: str, kind: Any) -> Any:
+        return self.stretch.values(name, kind, self.rows)
+
+
+class Tables:
+    def __init__(self, store: Store, engine: Engine, part: int | None = None) -> None:
+        """While a store is loaded, one `part` of the source can be read by itself."""
+        self.store = store
+        self._engine = engine
+        self._part = part
 
     def has(self, table: CdmTable, field: str | None = None) -> bool:
         is_there = table.name in self.store.index.tables
@@ -36,25 +84,154 @@ class Tables:
         return self.has(table, field) and not all(self._parts_with(table, field))
 
     def _parts_with(self, table: CdmTable, field: str) -> list[bool]:
-        return [table.fields[field].column in file.columns for file in self.store.files(table)]
+        return [table.fields[field].column in columns for columns in self.store.table(table).parts]
 
     def has_rows(self, table: CdmTable) -> bool:
-        return any(file.rows for file in self.store.files(table))
+        return bool(self.pages(table))
 
-    def read(self, table: CdmTable, among: Among | None = None) -> str:
-        """A subquery with the table's fields. A table that is absent has no rows."""
-        return self.scan(table, among)
+    def pages(self, table: CdmTable) -> list[Page]:
+        return [page for page in self.store.table(table).pages if self._part in (None, page.part)]
 
-    def scan(self, table: CdmTable, among: Among | None) -> str:
-        """The same, for rows that no later study will ask for."""
-        if not self.has(table):
-            blanks = (f"NULL::{SQL_TYPES[field.kind]} AS {name}" for name, field in table.fields.items())
-            return f"(SELECT {', '.join(blanks)} WHERE false)"
-        if table.name not in self._verified:  # since DuckDB checks no page of Parquet
-            self.store.verify(self.store.files(table))
-            self._verified.add(table.name)
-        files = (quoted(glob.escape(str(self.store.folder / file.name))) for file in self.store.files(table))
-        rows = f"read_parquet([{', '.join(files)}], hive_partitioning = false) stored"
-        if among:  # an inner join, so that the other columns are decoded only for the rows that match
-            rows += f" JOIN (SELECT DISTINCT * FROM ({among.query})) ids(sought) ON sought = {among.field}"
-        return f"(SELECT stored.* FROM {rows})"
+    def keys(self, table: CdmTable) -> Iterator[tuple[Whole, Whole]]:
+        """For each page, its keys and how many rows each has."""
+        for page in (page for page in self.pages(table) if page.span):
+            keys, starts = pages.keys_of(self.store.folder / table.name, page)
+            yield keys, np.diff(starts)
+
+    def meanings(self, table: CdmTable, as_stored: bool = False) -> Meanings:
+        """A table that has no concepts has one, which is 0."""
+        if not (table.is_coded and self.has_rows(table)):
+            return Meanings(*np.zeros((5, 1), np.int64))
+        if not as_stored:
+            return Meanings(*self.store.arrays(f"{table.name}.meanings"))
+        stored, source = self.store.arrays(f"{table.name}.codings")
+        return Meanings(np.arange(len(stored)), stored, source, stored, np.zeros_like(stored))
+
+    def picks(
+        self,
+        table: CdmTable,
+        keys: Whole | range | None = None,
+        wanted: Flags | None = None,
+        days: tuple[Whole, Whole] | None = None,
+        as_stored: bool = False,
+    ) -> Iterator[Picks]:
+        """The rows of those keys, once for each of their `wanted` meanings.
+
+        The keys must not fall, but may repeat. Each may have its own first and last of `days`.
+        """
+        codes = self.meanings(table, as_stored).code
+        wanted = np.ones(len(codes), bool) if wanted is None else wanted
+        firsts = np.append(pages.run_starts(codes), len(codes))
+        by_code = np.logical_or.reduceat(wanted, firsts[:-1])
+        for page in self.pages(table) if by_code.any() else ():
+            for picks in self._of_page(table, page, keys, by_code, days):
+                if len(by_code) < len(codes):
+                    own = firsts[picks.meanings]
+                    counts = firsts[picks.meanings + 1] - own
+                    meanings = pages.ranges(own, counts).astype(np.int32)
+                    is_wanted = wanted[meanings]
+                    picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
+                    picks = picks._replace(meanings=meanings[is_wanted])
+                if len(picks.rows):
+                    yield picks
+
+    def _of_page(
+        self,
+        table: CdmTable,
+        page: Page,
+        asked: Whole | range | None,
+        wanted: Flags,
+        days: tuple[Whole, Whole] | None,
+    ) -> Iterator[Picks]:
+        path = self.store.folder / table.name
+        if asked is KEYLESS and not page.span:
+            asked = None
+        elif asked is not None and not (page.span and _meets(asked, *page.span)):
+            return
+        keys, starts = pages.keys_of(path, page)
+        if isinstance(asked, np.ndarray):
+            places = np.arange(np.searchsorted(asked, keys[0]), np.searchsorted(asked, keys[-1], "right"))
+            own = np.searchsorted(keys, asked[places])
+            is_held = keys[own] == asked[places]
+            places, own = places[is_held], own[is_held]
+        else:
+            is_held = keys == keys if asked is None else (keys >= asked.start) & (keys < asked.stop)
+            places = own = np.flatnonzero(is_held)
+        firsts, stops = starts[own], starts[own + 1]
+        for piece in pages.pieces_of(np.append(0, (stops - firsts).cumsum()), PICKED_ROWS):
+            checkpoints.check()
+            at, start = places[piece], int(firsts[piece][0])
+            stretch = Stretch(path, page, start, int(stops[piece][-1]))
+            ends = (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
+            found = pages.pick(stretch, firsts[piece] - start, stops[piece] - start, ends[0], ends[1], wanted)
+            yield Picks(stretch, keys[own[piece]] if page.span else None, at, *found)
+
+    def read(
+        self,
+        table: CdmTable,
+        among: Among | None = None,
+        people: Among | None = None,
+        fields: Collection[str | None] | None = None,
+        as_stored: bool = True,
+    ) -> str:
+        """Copies rows to the engine, and names their table. One that is absent has no rows.
+
+        Events also have the concept that was `stored`, and whether it `is_mapped_anew`. Their `concept` and
+        `source` are 0 if they have none. Ask for no more `fields` than are needed, if rows are many.
+        If they are read `as_stored`, no concept is mapped, and each record has one row.
+        """
+        meanings = self.meanings(table, as_stored)
+        kinds = types(table) | (
+            {"stored": pa.int64(), "is_mapped_anew": pa.bool_()} if table.is_coded else {}
+        )
+        schema = pa.schema({name: kind for name, kind in kinds.items() if fields is None or name in fields})
+        ids = {each.field: self._ids(each.query) for each in (among, people) if each}
+        if among and people and among.field == people.field:
+            ids[among.field] = np.intersect1d(self._ids(among.query), ids[among.field])
+        keys, wanted = ids.pop(table.key or "", None), np.ones(len(meanings.code), bool)
+        for name in ids.keys() & meanings._fields if table.is_coded else ():
+            wanted &= np.isin(getattr(meanings, name), ids.pop(name))
+
+        def column(picks: Picks, name: str) -> Any:
+            if name == table.key:
+                return (
+                    pa.nulls(len(picks.rows), pa.int64()) if picks.keys is None else picks.keys[picks.owners]
+                )
+            if table.is_coded and name in meanings._fields:
+                return pa.array(getattr(meanings, name)[picks.meanings]).cast(kinds[name])
+            if name == "day":
+                return pa.array(picks.days, mask=picks.days == pages.NO_DAY)
+            return picks.values(name, kinds[name])
+
+        def batches() -> Iterator[Any]:
+            for picks in self.picks(table, keys, wanted, as_stored=as_stored):
+                for name, own in ids.items():
+                    is_among = pc.is_in(picks.values(name, kinds[name]), pa.array(own))
+                    picks = picks.only(is_among.to_numpy(zero_copy_only=False))
+                yield pa.table([column(picks, name) for name in schema.names], schema=schema)
+
+        return self.copied(schema, batches())
+
+    def copied(self, schema: Any, batches: Iterable[Any]) -> str:
+        """The name of a new table of the engine's, with those rows of Arrow's."""
+        name, waiting, rows = f"copied_{next(_names)}", [schema.empty_table()], 0
+        for batch in batches:
+            waiting.append(batch)
+            if (rows := rows + len(batch)) >= _COPIED_ROWS:
+                self._engine.append(name, pa.concat_tables(waiting))
+                waiting, rows = waiting[:1], 0
+        self._engine.append(name, pa.concat_tables(waiting).combine_chunks())
+        return name
+
+    def _ids(self, query: str) -> Whole:
+        ids = self._engine.arrays(
+            f"SELECT sought::BIGINT AS id FROM ({query}) ids(sought) WHERE sought NOTNULL"
+        )
+        found = np.sort(ids["id"])
+        return found[pages.run_starts(found)]
+
+
+def _meets(keys: Whole | range, first: int, last: int) -> bool:
+    if isinstance(keys, range):
+        return max(keys.start, first) < min(keys.stop, last + 1)
+    return bool(np.searchsorted(keys, first) < np.searchsorted(keys, last, "right"))

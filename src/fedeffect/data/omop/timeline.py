@@ -4,16 +4,18 @@ It leaves the table `firsts (person, day)`, with each patient's earliest record.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.data.omop import cdm
 from fedeffect.data.omop.accounts import ADJUSTING, Count, readings, set_patients
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
-from fedeffect.data.omop.patients import EXPOSED
-from fedeffect.data.omop.standard import records_of
+from fedeffect.data.omop.pages import EVER, run_starts
+from fedeffect.data.omop.standard import calendar_of
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.design import Design
@@ -31,46 +33,42 @@ Counts = NDArray[np.int64]
 
 def look_over(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> list[Count]:
     """It reads each table that holds a concept set once."""
-    engine.run(
-        """CREATE TEMP TABLE dated (
-            domain UTINYINT, day INTEGER, person BIGINT, earliest INTEGER, at_risk BIGINT,
-            unmapped BIGINT
-        )"""
-    )
-    domains = resolved.domains_of(resolved.members)
-    for domain in domains:
-        engine.run(
-            f"""INSERT INTO dated SELECT $domain, day, person, min(day), count(*) FILTER (is_at_risk),
-                count(*) FILTER (is_at_risk AND (concept = 0 OR concept IN (FROM unplaced)))
-            FROM (
-                SELECT person, concept, day, day > day0 AND day <= day0 + at_risk AS is_at_risk
-                FROM {records_of(tables, domain, EXPOSED)} SEMI JOIN exposed USING (person)
-                    LEFT JOIN cohort USING (person)
-                WHERE NOT is_undated(day)
-            ) GROUP BY GROUPING SETS (day, person)""",
-            domain=DOMAINS.index(domain),
-        )
-    engine.run(
-        """CREATE TEMP TABLE firsts AS SELECT person, min(earliest) AS day FROM dated
-        WHERE person IS NOT NULL GROUP BY person"""
-    )
-    counts = [
-        each for domain in domains for each in _unmapped(engine, design, resolved, DOMAINS.index(domain))
-    ]
-    engine.run("DROP TABLE dated")
+    people, day0, last_day = engine.arrays(
+        """SELECT person, coalesce(day0, 0), coalesce(day0 + at_risk, 0) FROM exposed
+        LEFT JOIN cohort USING (person) ORDER BY person"""
+    ).values()
+    [unplaced] = engine.arrays("SELECT 0::BIGINT UNION FROM unplaced").values()
+    calendar, firsts, counts = calendar_of(tables, resolved.filled), np.full(len(people), EVER), list[Count]()
+    for domain in resolved.domains_of(resolved.members):
+        table = cdm.EVENTS[domain]
+        is_unmapped, found = np.isin(tables.meanings(table).concept, unplaced), Counter[int]()
+        for picks in tables.picks(table, people):
+            picks = picks.only(~calendar.is_undated(picks.days))
+            owners, starts = picks.places.take(picks.owners), run_starts(picks.owners)
+            np.minimum.at(firsts, owners[starts], np.minimum.reduceat(picks.days, starts).astype(np.int64))
+            picks = picks.only((picks.days > day0.take(owners)) & (picks.days <= last_day.take(owners)))
+            periods = np.sign(picks.days) * (abs(picks.days) // _PERIOD_DAYS)
+            cells = np.unique(2 * periods + is_unmapped.take(picks.meanings), return_counts=True)
+            found.update(dict(zip(*(each.tolist() for each in cells), strict=True)))
+        by_period = [
+            (at, found[2 * at] + found[2 * at + 1], found[2 * at + 1])
+            for at in sorted({cell >> 1 for cell in found})
+        ]
+        counts += _unmapped(engine, design, resolved, DOMAINS.index(domain), np.reshape(by_period, (-1, 3)).T)
+    seen = run_starts(people)
+    seen = seen[firsts[seen] < EVER]
+    engine.put("firsts", {"person": people[seen], "day": firsts[seen]})
     return counts
 
 
-def _unmapped(engine: Engine, design: Design, resolved: Resolved, domain: int) -> Iterator[Count]:
+def _unmapped(
+    engine: Engine, design: Design, resolved: Resolved, domain: int, by_period: Counts
+) -> Iterator[Count]:
     """While more records than usual are unmapped, a set loses what the mapped ones fall short by.
 
     An outcome may lose more, if its own records collapse then.
     """
-    periods, records, unmapped = engine.arrays(
-        f"""SELECT day // {_PERIOD_DAYS} AS period, sum(at_risk)::BIGINT AS records,
-            sum(unmapped)::BIGINT AS lost
-        FROM dated WHERE domain = {domain} AND day IS NOT NULL AND at_risk > 0 GROUP BY 1 ORDER BY 1"""
-    ).values()
+    periods, records, unmapped = by_period
     if not unmapped.any():
         return
     best = np.argsort(unmapped / records, kind="stable")

@@ -151,7 +151,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         "DELETE FROM members WHERE list_contains($places::BIGINT[], place)", places=design.places(problems)
     )
     unplaced = prepare(engine, tables, access.domains)
-    census = take_census(engine, tables, {places[name]: ids for name, ids in members.items()}, sight.filled)
+    census = take_census(tables, {places[name]: ids for name, ids in members.items()}, sight.filled)
     tallies = {name: census[places[name]] for name in members}
     held = {name: placed[name].union(tallies[name].domains) for name in members}
     unfilled = {
@@ -199,7 +199,9 @@ def _add_codesets(engine: Engine, tables: Tables, design: Design, places: Mappin
     expand_codesets(engine, tables, codesets)
     if not codesets:
         return set()
-    described = tables.read(cdm.CONCEPT, Among("concept", "SELECT concept FROM codesets"))
+    described = tables.read(
+        cdm.CONCEPT, Among("concept", "SELECT concept FROM codesets"), fields=["concept", "standard"]
+    )
     engine.run(
         f"""INSERT INTO members FROM codesets WHERE concept <> 0;
         CREATE TEMP TABLE nonstandard AS FROM codesets
@@ -242,7 +244,7 @@ def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sig
     among = Among("concept", "SELECT concept FROM members UNION SELECT id FROM listed UNION FROM barred")
     engine.run(
         f"""CREATE TEMP TABLE described AS SELECT concept, lower(domain) AS domain, standard
-        FROM {tables.read(cdm.CONCEPT, among)} WHERE concept IN ({among.query})"""
+        FROM {tables.read(cdm.CONCEPT, among, fields=["concept", "domain", "standard"])}"""
     )
     unknown, retired = (
         {concept for (concept,) in engine.rows(f"SELECT id FROM listed {others}")}

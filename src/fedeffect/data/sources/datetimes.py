@@ -65,7 +65,7 @@ def from_typed(cells: Any) -> Any:
     cells = cells.combine_chunks() if isinstance(cells, pa.ChunkedArray) else cells
     if pa.types.is_time(cells.type):
         return cells.cast(pa.time64("us"), safe=False).view(TIME)
-    cells = _within_time(cells)
+    cells = within_time(cells)
     if zone := getattr(cells.type, "tz", None):
         if offset := _OFFSET.fullmatch(zone):  # older releases of Arrow look for a zone of that name
             seconds = int(offset[1] + "60") * (60 * int(offset[2]) + int(offset[3]))
@@ -83,7 +83,7 @@ def _on_clock(instants: Any, zone: str) -> Any:
     return pc.add(instants, pa.array(ahead, TIME))
 
 
-def _within_time(cells: Any) -> Any:
+def within_time(cells: Any) -> Any:
     unit = getattr(cells.type, "unit", "ms")
     if unit not in _TICKS:  # nanoseconds cannot reach so far
         return cells
@@ -91,6 +91,8 @@ def _within_time(cells: Any) -> Any:
     day = 1 if is_days else 86_400 * _TICKS[unit]
     ticks = cells.view(pa.int32() if is_days else pa.int64())
     first, last = (day * int(np.datetime64(date).astype(int)) for date in (FIRST_DATE, LAST_DATE))
+    if all(first <= (each.as_py() or 0) <= last for each in pc.min_max(ticks).values()):
+        return cells
     ticks = pc.if_else(pc.less(ticks, first), pa.scalar(first, ticks.type), ticks)
     return pc.if_else(pc.less(ticks, last + day), ticks, pa.scalar(last, ticks.type)).view(cells.type)
 

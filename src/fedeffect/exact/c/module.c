@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 20, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 21, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, under which the GIL is kept; 512 KiB was slower, in journal/native-kernels.md */
 };
@@ -377,6 +377,7 @@ FUNCTION(encode, "dk3 dn hn!") {
     return DONE;
 }
 
+#include "events.h"
 #include "sparse.h"
 
 static const Kernels *path_named(const char *name) {
@@ -401,6 +402,7 @@ static PyObject *py_use(PyObject *module, PyObject *arguments) {
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 
 static PyMethodDef methods[] = {
+    METHOD(pick_rows), METHOD(number_pairs),
     METHOD(flag_row_sums), METHOD(flag_column_sums), METHOD(moved_flags), METHOD(history_flags), METHOD(with_ancestors),
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),

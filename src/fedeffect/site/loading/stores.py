@@ -3,11 +3,12 @@
 import shutil
 import tempfile
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.manifest import Access, Allowance
-from fedeffect.data.omop.store import Store
+from fedeffect.data.omop.store import Store, held
 from fedeffect.data.sources.source import Source
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
@@ -70,6 +71,8 @@ class Stores:
         return store, state
 
     def prune(self, keep: Collection[str]) -> None:
+        """One from which a cohort is being compiled is left until the next time."""
         for path in self._folder.glob("*"):
             if path.name not in keep:
-                shutil.rmtree(path)
+                with suppress(BlockingIOError), held(path, alone=True):
+                    shutil.rmtree(path)

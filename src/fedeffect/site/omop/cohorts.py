@@ -8,13 +8,12 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 
 from fedeffect.data.omop import sources
-from fedeffect.data.omop.manifest import RULES, Access, Allowance, Problem, Unusable
-from fedeffect.data.omop.shelf import Shelf
-from fedeffect.data.omop.store import Store
+from fedeffect.data.omop.manifest import RULES, Allowance, Problem, Unusable
+from fedeffect.data.omop.store import Store, held
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.exact.message import canonical_json
@@ -23,7 +22,6 @@ from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import bytes_under, threads
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.sets import ConceptSet
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
@@ -62,8 +60,6 @@ class Cohorts:
         """The version that came of each store, design and access."""
         self._compiling: dict[str, float] = {}  # by state, each one's share of the allowance
         self._changed = threading.Condition()
-        self._shelf = Shelf(folder / "extracts")
-        self._arms: set[ConceptSet] = set()
 
     def versions(self) -> list[str]:
         """The versions on disk, sound or not, with the last used first."""
@@ -90,6 +86,8 @@ class Cohorts:
 
     def compiled(self, design: Design, policy: Policy) -> StoredCohort:
         """The design's cohort in the store. Raises `Unusable` and `TableError`."""
+        from fedeffect.data.omop import compiler  # a site of a flat table never loads DuckDB
+
         source, store, access = self._source(), self._store(), policy.omop_access()
         key = sources.key_of(store.version, source, design, access)
         if cohort := self._reused(key):
@@ -97,11 +95,14 @@ class Cohorts:
         with self._turn(key) as share, self.reading(store) as scratch:
             if cohort := self._reused(key):
                 return cohort
+            (folder := scratch / "cohort").mkdir()
             try:
-                self._compile(source, store, design, access, allowance(policy.resources, share), scratch)
+                compiler.compile_cohort(
+                    source, design, access, allowance(policy.resources, share), folder, store
+                )
             finally:
                 give_back()
-            version = self._keep(StoredCohort(scratch / "cohort"))
+            version = self._keep(StoredCohort(folder))
             if not (cohort := self.open(version)):
                 raise Damaged(self.folder / version)
             with self._changed:  # an earlier key may stand for another extract date
@@ -135,18 +136,18 @@ class Cohorts:
 
     @contextmanager
     def reading(self, store: Store) -> Iterator[Path]:
-        """A scratch folder for work on the store. Raises `Damaged` if damage made that work fail."""
+        """A scratch folder for work on the store, which no refresh deletes meanwhile."""
         self.folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self.folder) as folder:
             try:
-                yield Path(folder)
-            except (TableError, Damaged) as error:
+                with held(store.folder):
+                    yield Path(folder)
+            except (TableError, Damaged, FileNotFoundError) as error:
                 if not store.folder.exists():
                     raise TableError(
                         "The tables were refreshed meanwhile. They will be read again."
                     ) from None
                 if isinstance(error, Unreadable):
-                    store.verify()
                     error.is_lasting = True
                 raise
 
@@ -164,7 +165,6 @@ class Cohorts:
             if not self._compiling:
                 for left in self.folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
                     shutil.rmtree(left)
-            self._shelf.prune()
             versions = self.versions()
             spared = {*pinned, *versions[: 1 + len(self._compiling)]}  # the newest may be about to be pinned
             unpinned = [version for version in reversed(versions) if version not in pinned]
@@ -206,19 +206,6 @@ class Cohorts:
         for path in (target, self.folder, self.folder.parent):
             sync_path(path)
         return new.version
-
-    def _compile(
-        self, source: Source, store: Store, design: Design, access: Access, allowed: Allowance, scratch: Path
-    ) -> None:
-        """Fills the folder `cohort` there. Extracts begin when an arm is asked for again."""
-        from fedeffect.data.omop import compiler  # a site of a flat table never loads DuckDB
-
-        arms = {design.concepts[name] for name in design.arms}
-        recurs = not arms.isdisjoint(self._arms)
-        self._arms |= arms
-        (folder := scratch / "cohort").mkdir()
-        work = partial(compiler.compile_cohort, source, design, access, allowed, folder)
-        self._shelf.tried(partial(work, copies=recurs, store=store))
 
     def _delete(self, version: str) -> None:
         self._opened.pop(version, None)

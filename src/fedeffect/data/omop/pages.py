@@ -1,0 +1,217 @@
+"""The pages that a store's tables are made of. journal/event-store.md has the reasons.
+
+A page has all the rows of some keys, in the order of the keys. A table's key is its first field, such as the
+person. Each column is an array of the narrowest cells that hold it, and every read is checked.
+"""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from fedeffect.exact import native
+from fedeffect.support.checked import Checksums
+
+CODE = "code"
+"""The column of an event's `Codings`, which stands for its concept and its source concept."""
+NO_DAY = -(2**31)
+EVER = 2**40
+_ALIGNED = 8
+_ZSTD = pa.ipc.IpcWriteOptions(compression="zstd")
+
+Whole = NDArray[np.int64]
+Places = NDArray[np.int32]
+
+
+class Column(Struct, frozen=True, array_like=True):
+    """A value is its cell, plus `base`, plus `step` times its row. If it `has_blanks`, their cell is 0."""
+
+    at: int
+    width: int
+    """Of a cell, in bytes. For text, which is one message of Arrow's, it is the size of all."""
+    base: int = 0
+    step: int = 0
+    has_blanks: bool = False
+    words: int = 0
+    """If so many words of 8 bytes come before the cells, then the cell chooses one."""
+
+
+class Page(Struct, frozen=True, array_like=True):
+    part: int | None
+    """The place of the source's part, until pages are merged."""
+    rows: int
+    span: tuple[int, int] | None
+    """Its first and last key. None if its rows have no key."""
+    keys: int
+    columns: dict[str, Column]
+    """With `keys` and their `starts`. One that is all blank is left out."""
+    sums: Checksums
+    at: int = 0
+
+
+def encode(rows: Any, keys: Whole | None, starts: Whole, listed: Collection[str]) -> tuple[Page, list[Any]]:
+    """With its bytes, from Arrow's rows without their key. The columns that are `listed` have few values."""
+    columns, pieces, size = {}, list[Any](), 0
+    held = {"keys": pa.array([0] if keys is None else keys), "starts": pa.array(starts)}
+    for name, values in (*held.items(), *zip(rows.column_names, rows.columns, strict=True)):
+        if values.null_count < len(values):
+            values = pa.chunked_array([values]) if name in held else values
+            column, arrays = _encoded(name, values, name in listed)
+            columns[name] = Column(size, *column)
+            for array in arrays:
+                pieces += [array.view(np.uint8).data, bytes(-array.nbytes % _ALIGNED)]
+                size += array.nbytes + len(pieces[-1])
+    span = None if keys is None else (int(keys[0]), int(keys[-1]))
+    return Page(None, int(starts[-1]), span, len(starts) - 1, columns, Checksums.of_pieces(pieces)), pieces
+
+
+def _encoded(name: str, values: Any, is_listed: bool) -> tuple[tuple[Any, ...], list[NDArray[Any]]]:
+    if values.type == pa.string():
+        with pa.ipc.new_stream(
+            sink := pa.BufferOutputStream(), pa.schema({name: values.type}), options=_ZSTD
+        ) as out:
+            out.write_table(pa.table({name: values.combine_chunks()}))
+        return (sink.tell(),), [np.frombuffer(sink.getvalue(), np.uint8)]
+    if values.type == pa.float64():
+        values = pa.chunked_array([each.view(pa.int64()) for each in values.chunks])
+    has_blanks, step, words = values.null_count > 0, 0, np.zeros(0, np.int64)
+    if name == "id" and not has_blanks and values[-1].as_py() - values[0].as_py() == len(values) - 1:
+        values, step = pc.subtract(values, np.arange(len(values))), 1
+    least, most = (each.as_py() for each in pc.min_max(values).values())
+    if name == CODE:
+        least, most = 0, max(most, 1 << 8)
+    elif most - least >= (255 if is_listed else 2**62) or least == -(2**63):
+        coded = values.dictionary_encode()
+        words = np.append(np.zeros(int(has_blanks), np.int64), coded.chunks[-1].dictionary.to_numpy())
+        values = pa.chunked_array([each.indices for each in coded.chunks])
+        least, most = 0, len(words) - 1 - has_blanks
+    base = least - has_blanks
+    cells = np.empty(len(values) * (most > base), np.min_scalar_type(most - base))
+    at = 0
+    for chunk in values.chunks if len(cells) else ():
+        own, at = cells[at : at + len(chunk)], at + len(chunk)
+        if len(chunk):
+            raw = np.frombuffer(
+                chunk.buffers()[1],
+                f"i{chunk.type.byte_width}",
+                len(chunk),
+                chunk.offset * chunk.type.byte_width,
+            )
+            np.subtract(raw, np.array(base).astype(raw.dtype), own, casting="unsafe")
+        if chunk.null_count:
+            own *= _bits(chunk.is_valid())
+    return (cells.itemsize * bool(len(cells)), base, step, has_blanks, len(words)), [words, cells]
+
+
+def _bits(flags: Any) -> NDArray[np.uint8]:
+    bits = np.unpackbits(np.frombuffer(flags.buffers()[1], np.uint8), bitorder="little")
+    return bits[flags.offset : flags.offset + len(flags)]
+
+
+@dataclass(frozen=True)
+class Stretch:
+    """Some rows of a page that follow each other."""
+
+    path: Path
+    page: Page
+    start: int
+    stop: int
+
+    def cells(self, name: str) -> NDArray[Any]:
+        """None if all are the same."""
+        column = self.page.columns.get(name)
+        if not (column and column.width):
+            return np.zeros(0, np.uint8)
+        at = column.at + 8 * column.words + self.start * column.width
+        return self._read(at, (self.stop - self.start) * column.width).view(f"u{column.width}")
+
+    def whole(self, name: str, rows: Places | None = None) -> tuple[Whole, NDArray[Any] | None]:
+        """The values of these rows, or of all, and their cells if 0 stands for a blank."""
+        count = self.stop - self.start if rows is None else len(rows)
+        column = self.page.columns.get(name, Column(0, 0, has_blanks=True))
+        cells = self.cells(name)
+        cells = np.zeros(count, np.uint8) if not len(cells) else cells if rows is None else cells.take(rows)
+        if column.words:
+            values = self._read(column.at, 8 * column.words).view(np.int64).take(cells)
+        else:
+            values = np.add(cells, column.base, dtype=np.int64, casting="unsafe")
+        if column.step:
+            values += self.start + (np.arange(count) if rows is None else rows)
+        return values, cells if column.has_blanks else None
+
+    def values(self, name: str, kind: Any, rows: Places | None = None) -> Any:
+        """The same, as Arrow's."""
+        if name not in self.page.columns:
+            return pa.nulls(self.stop - self.start if rows is None else len(rows), kind)
+        if kind == pa.string():
+            column = self.page.columns[name]
+            texts = pa.ipc.open_stream(self._read(column.at, column.width).data).read_next_batch()[0]
+            return texts.take(self.start + (np.arange(self.stop - self.start) if rows is None else rows))
+        values, cells = self.whole(name, rows)
+        filled = None if cells is None else pa.py_buffer(np.packbits(cells != 0, bitorder="little"))
+        data = values.astype(f"i{kind.byte_width}", copy=False)
+        return pa.Array.from_buffers(kind, len(values), [filled, pa.py_buffer(data)])
+
+    def _read(self, at: int, size: int) -> NDArray[np.uint8]:
+        return self.page.sums.read(self.path, at, size, base=self.page.at)
+
+
+def keys_of(path: Path, page: Page, first: int = 0, stop: int | None = None) -> tuple[Whole, Whole]:
+    """Those keys of the page, and where their rows start. The last start is the end of all."""
+    stop = page.keys if stop is None else stop
+    return Stretch(path, page, first, stop).whole("keys")[0], Stretch(path, page, first, stop + 1).whole(
+        "starts"
+    )[0]
+
+
+def pick(
+    stretch: Stretch, firsts: Whole, stops: Whole, earliest: Whole, latest: Whole, wanted: NDArray[np.bool_]
+) -> Places:
+    """The rows of each range whose codes are wanted, and whose days lie between that range's.
+
+    It gives four arrays: the rows, the places of their ranges, their codes and their days.
+    """
+    codes, days = stretch.cells(CODE), stretch.cells("day")
+    day = stretch.page.columns.get("day", Column(0, 0, has_blanks=True))
+    lengths = stops - firsts
+    if native.kernels:
+        found = np.empty((4, lengths.sum()), np.int32)
+        cells = codes.view(np.uint8), days.view(np.uint8)
+        layout = np.array([stretch.stop - stretch.start, day.base, day.has_blanks], np.int64)
+        return found[
+            :, : native.kernels.pick_rows(firsts, stops, earliest, latest, *cells, wanted, layout, found)
+        ]
+    rows, owners = ranges(firsts, lengths), np.repeat(np.arange(len(firsts)), lengths)
+    codes, days = (each[rows] if len(each) else np.zeros_like(rows) for each in (codes, days))
+    days = np.where((days == 0) & day.has_blanks, NO_DAY, days.astype(np.int64) + day.base)
+    is_kept = wanted[codes] & (days >= earliest[owners]) & (days <= latest[owners])
+    return np.array([each[is_kept] for each in (rows, owners, codes, days)], np.int32)
+
+
+def ranges(firsts: NDArray[Any], lengths: NDArray[Any]) -> Whole:
+    """The numbers in those ranges, one after another."""
+    return np.arange(lengths.sum()) + np.repeat(firsts - (lengths.cumsum() - lengths), lengths)
+
+
+def is_among(ids: Whole, known: Whole) -> NDArray[np.bool_]:
+    """`known` must be in rising order."""
+    return known.take(np.searchsorted(known, ids), mode="clip") == ids if len(known) else ids != ids
+
+
+def run_starts(values: NDArray[Any]) -> Whole:
+    """Where each run of like values starts."""
+    is_first = np.ones(len(values), bool)
+    np.not_equal(values[1:], values[:-1], out=is_first[1:])
+    return np.flatnonzero(is_first)
+
+
+def pieces_of(starts: Whole, size: int) -> Iterator[slice]:
+    """Runs of those ranges that have about so many rows. The last start is the end of all."""
+    edges = [*run_starts((starts[:-1] - starts[0]) // size).tolist(), len(starts) - 1]
+    return map(slice, edges, edges[1:])

@@ -1,0 +1,179 @@
+"""Writes a table's rows as pages, in the order of its keys and in bounded memory.
+
+Rows are sorted in runs as they come. If no two pages share a key, as in an export in the order of patients,
+that is all. Otherwise the runs are merged.
+"""
+
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from fedeffect.data.omop import fields, pages
+from fedeffect.data.omop.cdm import CdmTable
+from fedeffect.data.omop.codings import Codings
+from fedeffect.data.omop.pages import CODE, Page, Stretch, Whole
+from fedeffect.support import checkpoints
+
+RUN_ROWS = 1 << 19
+"""Also those of a page. With fewer, calls cost more than cells do."""
+TEXT_ROWS = 1 << 14  # of a page with text, which is read whole
+FAN_IN = 128
+"""The runs that are merged at once. With more, each gives too few rows to be worth a read."""
+_SAMPLED = 256  # rows, for each key that shows where to cut runs
+
+Map = Callable[..., Iterable[Any]]
+
+
+class Writer:
+    """Of one file. Safe for several threads."""
+
+    def __init__(self, table: CdmTable, path: Path) -> None:
+        self.table, self.path = table, path
+        self.codings = Codings()
+        self._has_text = any(field.kind == "text" for field in table.fields.values())
+        self._listed = [
+            name
+            for name, field in table.fields.items()
+            if field.kind == "number" or (field.column.endswith("concept_id") and not table.is_vocabulary)
+        ]
+        self._lock = threading.Lock()
+        self._size = 0
+        path.touch()
+
+    def coded(self, rows: Any) -> Any:
+        """An event's concept and source concept become one code."""
+        if not self.table.is_coded:
+            return rows
+        given = [name for name in ("concept", "source") if name in rows.column_names]
+        ids = [(each.fill_null(0) if each.null_count else each).to_numpy() for each in rows.select(given)]
+        codes = self.codings.codes(ids[0], ids[1] if ids[1:] else np.zeros(len(rows), np.int64))
+        return rows.drop_columns(given).append_column(CODE, pa.array(codes))
+
+    def write(self, batches: Iterable[Any], most_rows: float | None = None) -> Iterator[Page]:
+        """A run ends with the last row of a key, if the next is in sight."""
+        waiting, count = [], 0
+        for batch in batches:
+            waiting.append(batch)
+            if (count := count + len(batch)) >= (most_rows or RUN_ROWS):
+                keys = batch[self.table.key or 0]
+                is_cut = self.table.key and not keys.null_count and len(keys)
+                cut = pages.run_starts(keys.to_numpy())[-1] if is_cut else 0
+                cut = cut or len(batch)
+                yield from self._run([*waiting[:-1], batch[:cut]])
+                waiting, count = [batch[cut:]], len(batch) - cut
+        if count:
+            yield from self._run(waiting)
+
+    def _run(self, batches: list[Any]) -> Iterator[Page]:
+        checkpoints.check()
+        rows, key = pa.concat_tables(batches, promote_options="default"), self.table.key
+        batches.clear()
+        if not key or rows[key].null_count:
+            keyless = rows.filter(rows[key].is_null()).drop_columns(key) if key else rows
+            count = rows[key].null_count if key else len(rows)
+            yield self._page(keyless, None, np.array([0, count]))
+            if not key or count == len(rows):
+                return
+            rows = rows.filter(rows[key].is_valid())
+        keys, rows = rows[key].to_numpy(), rows.drop_columns(key)
+        if (keys[1:] < keys[:-1]).any():
+            order = _order(keys)
+            keys, rows = keys.take(order), rows.combine_chunks().take(order)
+        starts = np.append(pages.run_starts(keys), len(keys))
+        size = TEXT_ROWS if self._has_text else -(-len(keys) // max(len(keys) // RUN_ROWS, 1))
+        for piece in pages.pieces_of(starts, size):
+            own = starts[piece.start : piece.stop + 1]
+            yield self._page(rows[own[0] : own[-1]], keys[own[:-1]], own - own[0])
+
+    def _page(self, rows: Any, keys: Whole | None, starts: Whole) -> Page:
+        page, pieces = pages.encode(rows, keys, starts, self._listed)
+        with self._lock:
+            at, self._size = self._size, self._size + page.sums.size
+        with self.path.open("r+b") as file:
+            file.seek(at)
+            file.writelines(pieces)
+        return replace(page, at=at)
+
+    def in_order(self, written: Sequence[Page], most_rows: int, each: Map) -> list[Page]:
+        """Those pages' rows, as the file will now hold them. `each` thread holds about `most_rows`."""
+        keyed = sorted((page for page in written if page.span), key=lambda page: page.span or ())
+        is_apart = all(a[1] < b[0] for a, b in pairwise(page.span for page in keyed if page.span))
+        are_full = len(keyed) <= 8 + 4 * sum(page.rows for page in keyed) // (
+            TEXT_ROWS if self._has_text else RUN_ROWS
+        )
+        keyless = [page for page in written if not page.span]
+        if is_apart and are_full and sum(page.sums.size for page in written) == self._size:
+            return keyed + keyless
+        runs = _runs([page for page in written if page.span])
+        while True:
+            former = self.path.rename(self.path.with_suffix(".runs"))
+            self._size = 0
+            self.path.touch()
+            merges = -(-len(runs) // FAN_IN)
+            groups = ([page for run in runs[at::merges] for page in run] for at in range(merges))
+            runs = [self._merged(former, group, most_rows >> 2 * self._has_text, each) for group in groups]
+            keyless = [*self.write(self._rows(former, page, 0, page.keys) for page in keyless)]
+            former.unlink()
+            if merges <= 1:
+                return [page for run in runs for page in run] + keyless
+
+    def _merged(self, path: Path, merged: Sequence[Page], most_rows: int, each: Map) -> list[Page]:
+        """Each range of keys is sorted by itself. A key with more rows than may be held has several pages."""
+
+        def sample(page: Page) -> Whole:
+            keys, starts = pages.keys_of(path, page)
+            return keys[np.searchsorted(starts, np.arange(0, page.rows, _SAMPLED), "right") - 1]
+
+        step = max(most_rows // _SAMPLED, 1)
+        chosen = np.sort(np.concatenate([*each(sample, merged)]))[::step]
+        huge = chosen[1:][chosen[1:] == chosen[:-1]]
+        firsts = np.union1d(chosen, huge[huge < 2**63 - 1] + 1)
+        ranged: list[list[tuple[Page, int, int]]] = [[] for _ in firsts]
+        for page in merged:
+            cuts = np.append(np.searchsorted(pages.keys_of(path, page)[0], firsts), page.keys)
+            for at in np.flatnonzero(np.diff(cuts)):
+                ranged[at].append((page, int(cuts[at]), int(cuts[at + 1])))
+
+        def of_range(at: int) -> list[Page]:
+            batches = (self._rows(path, *own) for own in ranged[at])
+            return [*self.write(batches, most_rows if firsts[at] in huge else np.inf)]
+
+        return [page for own in each(of_range, range(len(firsts))) for page in own]
+
+    def _rows(self, path: Path, page: Page, first: int, stop: int) -> Any:
+        keys, starts = pages.keys_of(path, page, first, stop)
+        stretch = Stretch(path, page, int(starts[0]), int(starts[-1]))
+        kinds = {CODE: pa.int32(), **fields.types(self.table)}
+        columns = {name: stretch.values(name, kind) for name, kind in kinds.items() if name in page.columns}
+        if key := self.table.key:
+            columns[key] = np.repeat(keys, np.diff(starts)) if page.span else pa.nulls(page.rows, pa.int64())
+        return pa.table(columns)
+
+
+def _runs(written: Sequence[Page]) -> list[list[Page]]:
+    """Pages that follow each other in the order of their keys."""
+    runs: list[list[Page]] = []
+    last = np.inf
+    for page in written:
+        assert page.span
+        if page.span[0] <= last:
+            runs.append([])
+        runs[-1].append(page)
+        last = page.span[1]
+    return runs
+
+
+def _order(keys: Whole) -> Whole:
+    """Sorting is several times quicker than `argsort`, so a key takes its place along if there is room."""
+    least, bits = int(keys.min()), len(keys).bit_length()
+    if (int(keys.max()) - least) >> (63 - bits):
+        return np.argsort(keys)
+    words = (keys - least) << bits | np.arange(len(keys))
+    words.sort()
+    return words & ((1 << bits) - 1)
