@@ -208,6 +208,8 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [farewells](farewells.md) | A farewell at an orderly stop |
 | [file-times-left](file-times-left.md) | The file times that are still read for decisions and membership |
 | [fits-in-pages](fits-in-pages.md) | Fits read every row, a page at a time |
+| [pages-score-themselves](pages-score-themselves.md) | One reading of a large site, on all its cores |
+| [fused-rows](fused-rows.md) | NumPy functions of rows, traced and run as one kernel |
 | [frequent-patients](frequent-patients.md) | Patients with many rows |
 | [hazards-follow-events](hazards-follow-events.md) | Hazard ratios and curves that follow the events |
 | [lacking-among-differing-sites](lacking-among-differing-sites.md) | A lacking covariate, among sites that truly differ |

@@ -53,8 +53,8 @@ def feature_cases(rng: np.random.Generator) -> dict[str, Case]:
     return {
         "take, half of 51 covariates' rows": lambda: exact.take(codes, half),
         "features, 4,000": lambda: fmap.features(codes),
-        "predict, 4,000 x 3": lambda: exact.predict(block, coefficients),
-        "predict_codes, 4,000 x 3": lambda: fmap.predict(codes, coefficients),
+        "predict, 4,000 x 3": lambda: exact.predict(block, coefficients, np.ones(3)),
+        "predict_codes, 4,000 x 3": lambda: fmap.predict(codes, coefficients, np.ones(3)),
         "accumulate_codes, 4,000 x 3": lambda: fmap.accumulate(codes, residuals),
         "accumulate, 4,000 x 3": lambda: exact.accumulate(block, residuals),
         "curvature, 600 x 600, symmetric": added(exact.curvature, (head, head), 600, 600),

@@ -64,7 +64,7 @@ def test_the_kernels_pass_their_tests_under_sanitizers(tmp_path):
         .stdout.split()[1]
         .startswith(target)
     )
-    files = "tests/exact/test_kernels.py", "tests/exact/test_layers.py"
+    files = [f"tests/exact/test_{name}.py" for name in ("kernels", "layers", "fused", "sparse")]
     tests = python("-m", "pytest", "-qs", "-p", "no:cacheprovider", *files, **variables)
     assert tests.returncode == 0 and "skipped" not in tests.stdout, tests.stdout + tests.stderr
 

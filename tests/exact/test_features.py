@@ -58,7 +58,9 @@ def test_products_are_exact_even_at_the_limits_of_their_types(extreme):
         draw((3, 2500), np.int16, -32768, 32767),
     )
     wide = block.astype(np.int64)
-    assert (exact.predict(block, coefficients) == coefficients.astype(np.int64) @ wide).all()
+    assert (
+        exact.predict(block, coefficients, np.ones(len(coefficients))) == coefficients.astype(np.int64) @ wide
+    ).all()
     assert (exact.accumulate(block, residuals) == residuals.astype(np.int64) @ wide.T).all()
     few, total = block[:40], np.ones((40, 40), np.int64)
     exact.curvature(few, few, total)

@@ -114,7 +114,6 @@ def test_features(rng, features, rows, models):
     fmap, codes = map_of(rng, 5, features), codes_of(rng, 5, rows + 3)[:, 1:-2]
     coefficients, residuals = (sparse(rng, whole(rng, (models, n), np.int16)) for n in (features, rows))
     assert_twins(lambda: feature_map.features(fmap, codes))
-    assert_twins(lambda: feature_map.predict_codes(fmap, codes, coefficients))
     assert_twins(lambda: feature_map.accumulate_codes(fmap, codes, residuals))
     units, logistic, shares = (
         rng.choice([1e-9, 1e-6, 0.1], models),
@@ -125,6 +124,7 @@ def test_features(rng, features, rows, models):
         rng.choice([0, 1, 0.3], (models, rows)).astype(np.float32),
         rng.random((models, rows)) < 0.8,
     )
+    assert_twins(lambda: feature_map.predict_codes(fmap, codes, coefficients, units))
     given = fmap, codes, coefficients, units, logistic, shares, labels, known
     assert_twins(lambda: np.concatenate([part.ravel().view(np.int64) for part in one_pass(*given)]))
 
@@ -205,9 +205,14 @@ def test_products_with_shorts(rng, features, rows, models):
     block = block_of(rng, features, rows)
     coefficients, residuals = whole(rng, (models, features), np.int16), whole(rng, (models, rows), np.int16)
     weights, dither = whole(rng, rows, np.int16, -256, 256), whole(rng, rows, np.int16, 0, 255)
-    assert_twins(lambda: exact.predict(block, coefficients))
+    units, places = rng.random(models), rng.permutation(features)[: rng.integers(features + 1)]
+    assert_twins(lambda: exact.predict(block, coefficients, units))
     coefficients = sparse(rng, coefficients)
-    assert_twins(lambda: exact.predict(block, coefficients))
+    assert_twins(lambda: exact.predict(block, coefficients, units))
+    assert_twins(lambda: exact.predict(block[:, 1:], coefficients[:, : len(places)], units, places))
+    assert_twins(lambda: exact.accumulate(block[:, 1:], residuals[:, 1:], places))
+    roots = whole(rng, (min(models, 2), rows), np.int16, 0, 256)
+    assert_twins(lambda: exact.weighed_grams(block[:, 1:], roots[:, 1:], dither[1:], places[:70]))
     assert_twins(lambda: exact.accumulate(block, residuals))
     assert_twins(lambda: exact.weigh(block, weights, dither))
 
@@ -346,7 +351,7 @@ def test_an_index_beyond_its_array_is_refused(rng, name, wrong):
     with pytest.raises(IndexError):
         feature_map.features(fmap, codes)
     with pytest.raises(IndexError):
-        feature_map.predict_codes(fmap, codes, np.ones((1, 9), np.int16))
+        feature_map.predict_codes(fmap, codes, np.ones((1, 9), np.int16), np.ones(1))
 
 
 @pytest.mark.parametrize(("code", "covariate"), [(2048, 0), (-2049, 0), (0, 1), (0, -1)])
@@ -360,6 +365,8 @@ def test_a_code_beyond_the_histogram_is_refused(code, covariate):
 def test_a_row_beyond_the_codes_is_refused(row):
     with pytest.raises(IndexError):
         exact.take(np.ones((5, 3), np.int16), np.array([0, row]))
+    with pytest.raises(IndexError):
+        exact.accumulate(np.ones((3, 5), np.int8), np.ones((1, 5), np.int16), np.array([0, row]))
 
 
 def test_arrays_of_the_wrong_kind_are_refused():

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scipy import sparse
@@ -43,6 +45,18 @@ def test_every_operation_equals_the_dense_one(density):
     levels = rng.integers(0, 3, (60, 2), np.int32)
     added = np.eye(3, dtype=bool)[levels].reshape(60, 6)
     assert_holds(flags.extended(levels + np.int32([0, 3]), 6), np.hstack([dense, added]))
+
+
+@pytest.mark.parametrize("largest", [2**10, 2**24, 2**26, 2**27, 2**31])
+@pytest.mark.parametrize("kind", [np.uint16, np.int32])
+def test_no_narrow_sum_overflows(largest, kind):
+    rng = np.random.default_rng(largest)
+    dense = rng.random((700, 150)) < rng.random((700, 1)) * 2
+    flags = replace(compressed(dense), columns=compressed(dense).columns.astype(kind))
+    for signs in ([1], [-1], [1, 0, -1]):
+        by_column, by_row = (largest * rng.choice(signs, (11, size)) for size in (150, 700))
+        assert flags.row_sums(by_column).tolist() == (by_column @ dense.T).tolist()
+        assert flags.column_sums(by_row.astype(float)).tolist() == (by_row @ dense).tolist()
 
 
 @pytest.mark.parametrize("bits", [3, 6, 12])

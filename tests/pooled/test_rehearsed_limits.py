@@ -9,6 +9,7 @@ from msgspec import UNSET, structs
 from scipy.special import expit
 
 from fedeffect.exact.message import Message
+from fedeffect.learner.site import paged_fit
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
@@ -18,7 +19,6 @@ from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.summaries import sealed_layout, unsealed_layout
 from fedeffect.planning.rehearsed import rehearsed
 from fedeffect.planning.score_plan import Counted
-from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.wards import rows_of
@@ -97,8 +97,8 @@ def test_nor_does_noise_widen_a_hazard_ratio_by_much():
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_patient_with_thousands_of_like_rows_moves_no_sum_too_far(kind, tmp_path, monkeypatch):
     request, columns = studied(kind, True, 1.0, 0).request, visits(are_sicker=True, patients=2000)
-    fits, fit = [], pooled_answers.fit_site
-    monkeypatch.setattr(pooled_answers, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
+    fits, fit = [], paged_fit.fit_site
+    monkeypatch.setattr(paged_fit, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
     without, with_her = exact_sums(request, columns, tmp_path / "without"), []
     for drug, is_ill in ((False, True), (True, True), (True, False)):
         hers = {"patient_id": 10**6, "age": 95, "burden": 5.0, "drug": drug, "bleed": is_ill, "fall": is_ill}

@@ -7,11 +7,11 @@ import pytest
 
 from fedeffect.cohort.flat.selection import in_cohort
 from fedeffect.console.paper import limits
+from fedeffect.learner.site import paged_fit
 from fedeffect.messages.cohort.criteria import cause_of_loss
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.messages.summaries import sealed_layout
-from fedeffect.site import pooled_answers
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
@@ -83,8 +83,8 @@ def test_a_patient_at_the_stated_limit_moves_no_sum_too_far(tmp_path, monkeypatc
     site = {name: values for name, values in sessions().items() if name[0] != "_"}
     request = Hospitals({"site_00": site}).run(STUDY | {"rows_per_patient": 100}).request
     assert not header_of(request).totals.is_rehearsal
-    fits, fit = [], pooled_answers.fit_site
-    monkeypatch.setattr(pooled_answers, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
+    fits, fit = [], paged_fit.fit_site
+    monkeypatch.setattr(paged_fit, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
     without = exact_sums(request, site, tmp_path / "without")
     hers = {
         "patient_id": 10**6,

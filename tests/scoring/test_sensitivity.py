@@ -10,6 +10,7 @@ from msgspec import ValidationError, structs
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.site import paged_fit
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.request import Request
 from fedeffect.messages.protocol import Limits
@@ -17,7 +18,7 @@ from fedeffect.messages.request import header_of, with_header
 from fedeffect.messages.score.plan import FURTHEST
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.summaries import sealed_layout
-from fedeffect.site import answers, pooled_answers
+from fedeffect.site import answers
 from tests.pooled.hospitals import BINARY, SURVIVAL, Hospitals, hospitals
 from tests.scoring.worlds import binary, plan_of, survival, vector_of
 
@@ -133,8 +134,8 @@ def test_nor_does_one_at_a_site_that_fits_its_own_effects(scored, tmp_path):
 
 
 def test_nor_does_her_own_weight_in_table_1(scored, tmp_path, monkeypatch):
-    fits, fit = [], pooled_answers.fit_site
-    monkeypatch.setattr(pooled_answers, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
+    fits, fit = [], paged_fit.fit_site
+    monkeypatch.setattr(paged_fit, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
     assert moved_too_far_at_a_site(*scored, tmp_path) == {}
 
 

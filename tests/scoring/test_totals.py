@@ -137,7 +137,7 @@ def test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all(wo
     rows = with_repeats(survival(rng, 600, others=1, **world)[0], rng)
     rows.propensity[:5] = 0.01 + 0.98 * ~rows.treated[:5]
     measure, block = plan_of(rows).measures()[-1], rows.block(0, rows.rows)
-    weighted = WeightedRows.of(block, rows.predict(rows), "ate")
+    weighted = WeightedRows.of(block, rows.of_rows(0, rows.rows), "ate")
     weighted = replace(weighted, retention=Retention.of(rng.lognormal(0, spread, (len(WIDTHS), rows.rows))))
 
     hazards = HazardSums(weighted, block.at_risk)

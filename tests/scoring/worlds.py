@@ -8,6 +8,7 @@ import numpy as np
 from scipy.optimize import brentq
 from scipy.special import expit
 
+from fedeffect.cohort.blocks import each_block
 from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.totals.figures import Pooled
@@ -72,20 +73,24 @@ class Rows:
         cuts = [*starts[np.arange(pieces) * len(starts) // pieces], self.rows]
         return [slice(int(start), int(stop)) for start, stop in pairwise(cuts)]
 
-    def runs(self):
-        return [[(each.start, each.stop)] for each in self.split(-(-self.rows // self.block_rows))]
+    def spans(self):
+        return [(each.start, each.stop) for each in self.split(-(-self.rows // self.block_rows))]
 
     def read(self, start, stop):
         return self[start:stop]
 
-    def predict(self, rows):
+    def each(self, work, spans):
+        return each_block(lambda *span: work(*span, self.of_rows(*span)), spans, self.workspace)
+
+    def of_rows(self, start, stop):
+        rows = self[start:stop]
         return Fitted(
             rows.propensity, rows.weights, rows.means, np.zeros(rows.rows), np.zeros((0, rows.rows))
         )
 
     def block(self, start, stop, only=None):
         part = self[start:stop]
-        unused = dict.fromkeys(("codes", "lots", "proxies", "plain"))
+        unused = dict.fromkeys(("codes", "lots", "design_labels", "plain"))
         return Block(
             treated=part.treated,
             first=part.first,

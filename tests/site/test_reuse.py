@@ -12,7 +12,7 @@ def answer(request, *rest):
     print("computed", request.meta["step"], file=sys.stderr, flush=True)
     return real(request, *rest)
 e.answer = answer
-import fedeffect.site.pooled_answers as c
+import fedeffect.learner.site.paged_fit as c
 fit = c.fit_site
 c.fit_site = lambda *given: print("computed models", file=sys.stderr, flush=True) or fit(*given)
 """

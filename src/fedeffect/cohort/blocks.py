@@ -34,7 +34,8 @@ def each_block(
     work: Callable[[int, int], Result], spans: Iterable[Span], workspace: Workspace
 ) -> Iterator[Result]:
     """work(start, stop) for each span, in order, with only a few results held at a time."""
-    if workspace.threads == 1:
+    spans = list(spans)
+    if workspace.threads == 1 or len(spans) == 1:
         for span in spans:
             workspace.checkpoint()
             yield work(*span)

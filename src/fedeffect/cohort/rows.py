@@ -150,8 +150,8 @@ class Cohort(Protocol):
     @property
     def workspace(self) -> Workspace: ...
 
-    def runs(self) -> list[list[Span]]:
-        """Blocks that never split a patient, grouped into runs for one thread each."""
+    def spans(self) -> list[Span]:
+        """Blocks that never split a patient."""
 
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         """With `only`, the codes of the other covariates may be left unset."""

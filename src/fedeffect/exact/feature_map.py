@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from fedeffect.exact import native
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_UNIT, Shape, accumulate, predict
 from fedeffect.exact.lines import BLANK
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Shorts
 
 MOST_FACTORS = 5
@@ -105,13 +106,15 @@ def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
     return block
 
 
-def predict_codes(fmap: FeatureMap, codes: Shorts, coefficients: Shorts) -> NDArray[np.int64]:
+def predict_codes(fmap: FeatureMap, codes: Shorts, coefficients: Shorts, units: Floats) -> Floats:
     """`predict` of `features`. The kernels do it with no block in memory."""
     if native.kernels:
-        sums = np.zeros((len(coefficients), codes.shape[1]), np.int64)
-        native.kernels.predict_codes(*kernel_arguments(fmap, codes), *native.dense(coefficients), sums)
-        return sums
-    return np.hstack([predict(features(fmap, codes[:, rows]), coefficients) for rows in _spans(codes)])
+        found = np.empty((len(coefficients), codes.shape[1]))
+        native.kernels.predict_codes(
+            *kernel_arguments(fmap, codes), *native.dense(coefficients, units), found
+        )
+        return found
+    return np.hstack([predict(features(fmap, codes[:, rows]), coefficients, units) for rows in _spans(codes)])
 
 
 def accumulate_codes(fmap: FeatureMap, codes: Shorts, residuals: Shorts) -> NDArray[np.int64]:

@@ -15,7 +15,9 @@ from numpy.typing import NDArray
 
 from fedeffect.exact import native
 from fedeffect.exact.lines import BLANK
+from fedeffect.exact.maths import Floats
 
+Places = NDArray[np.intp]
 Code = TypeVar("Code", np.int16, np.uint8)
 
 FULL_SCALE = 127
@@ -60,25 +62,34 @@ def take(codes: NDArray[Code], rows: NDArray[np.intp], out: NDArray[Code] | None
     return codes.take(rows, axis=1, out=taken, mode="clip")  # the other modes copy twice
 
 
-def predict(block: NDArray[np.int8], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
-    """(models, rows): coefficients (models, features) times the block."""
+def predict(
+    block: NDArray[np.int8], coefficients: NDArray[np.int16], units: Floats, places: Places | None = None
+) -> Floats:
+    """(models, rows): coefficients (models, features) times the block, and then each model's unit.
+
+    Here and below, `places` chooses the features from among the block's.
+    """
     if native.kernels:
-        sums = np.zeros((len(coefficients), block.shape[1]), np.int64)
-        native.kernels.predict(*native.dense(block, coefficients), sums)
-        return sums
+        found = np.empty((len(coefficients), block.shape[1]))
+        native.kernels.predict(*_chosen(block, places), *native.dense(coefficients, units), found)
+        return found
+    block = block if places is None else block[places]
     planes = _planes(coefficients)
     total = np.zeros((len(planes), block.shape[1]))
     for at in range(0, len(block), 2 * _TILE):
         total += planes[:, at : at + 2 * _TILE] @ block[at : at + 2 * _TILE].astype(np.float32)
-    return _joined(total)
+    return _joined(total) * units[:, None]
 
 
-def accumulate(block: NDArray[np.int8], residuals: NDArray[np.int16]) -> NDArray[np.int64]:
+def accumulate(
+    block: NDArray[np.int8], residuals: NDArray[np.int16], places: Places | None = None
+) -> NDArray[np.int64]:
     """(models, features): residuals (models, rows) times the block's transpose."""
     if native.kernels:
-        sums = np.zeros((len(residuals), len(block)), np.int64)
-        native.kernels.accumulate(*native.dense(block, residuals), sums)
+        sums = np.zeros((len(residuals), len(block if places is None else places)), np.int64)
+        native.kernels.accumulate(*_chosen(block, places), *native.dense(residuals), sums)
         return sums
+    block = block if places is None else block[places]
     planes = _planes(residuals)
     total = np.zeros((len(block), len(planes)))
     for row in range(0, block.shape[1], _EXACT_TERMS):
@@ -115,6 +126,27 @@ def weigh(block: NDArray[np.int8], weights: NDArray[np.int16], dither: NDArray[n
     product += dither
     product >>= 8
     return product.astype(np.int8)
+
+
+def weighed_grams(
+    block: NDArray[np.int8], roots: NDArray[np.int16], dither: NDArray[np.int16], places: Places | None = None
+) -> NDArray[np.int64]:
+    """(models, features, features): the `curvature` of the block, weighed by each model's roots."""
+    count = len(block if places is None else places)
+    sums = np.zeros((len(roots), count, count), np.int64)
+    if native.kernels:
+        native.kernels.weighed_grams(*_chosen(block, places), *native.dense(roots, dither), sums)
+        return sums
+    for root, matrix in zip(roots, sums, strict=True):
+        weighed = weigh(block if places is None else block[places], root, dither)
+        curvature(weighed, weighed, matrix)
+    return sums
+
+
+def _chosen(block: NDArray[np.int8], places: Places | None) -> tuple[NDArray[np.int8], Places]:
+    """As the kernels take them. A range of rows is passed without a copy."""
+    places = np.arange(len(block)) if places is None else places
+    return block if block.strides[1] == 1 else block.copy(), places
 
 
 def histogram(

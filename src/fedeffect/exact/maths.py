@@ -13,6 +13,7 @@ from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact import native
+from fedeffect.exact.tracing import Op, Traced
 
 Floats = NDArray[np.float64]
 
@@ -27,13 +28,13 @@ _ROOT_TWO_PI = math.sqrt(2 * math.pi)
 
 
 def floats(x: ArrayLike) -> Floats:
-    return np.asarray(x, np.float64)
+    return x.astype(np.float64) if isinstance(x, Traced) else np.asarray(x, np.float64)
 
 
 def total(x: ArrayLike, axis: int = -1) -> Floats:
     """The sum along one axis, by adding the second half to the first until one term is left."""
     terms = floats(x)
-    if native.kernels:
+    if native.kernels and not isinstance(terms, Traced):
         at = normalize_axis_index(axis, terms.ndim)
         before, after = terms.shape[:at], terms.shape[at + 1 :]
         outer, inner, sums = math.prod(before), math.prod(after), np.empty(before + after)
@@ -73,6 +74,8 @@ def _by_series(kernel: Callable[..., None], series: Sequence[float], x: ArrayLik
 
 def exp(x: ArrayLike) -> Floats:
     """Saturates outside -700..700, so that it is never zero or infinite."""
+    if isinstance(x, Traced):
+        return x.by_series(Op.EXP, [_LN2_HIGH, _LN2_LOW, *_EXP_SERIES])
     if native.kernels and np.ndim(x):
         return _by_series(native.kernels.exponential, _EXP_SERIES, x)
     clipped = np.clip(floats(x), -700.0, 700.0)
@@ -83,6 +86,8 @@ def exp(x: ArrayLike) -> Floats:
 
 def log(x: ArrayLike) -> Floats:
     """Saturates below 1e-300, so that it is never infinite."""
+    if isinstance(x, Traced):
+        return x.by_series(Op.LOG, [_LN2_HIGH, _LN2_LOW, *_ATANH_SERIES])
     if native.kernels and np.ndim(x):
         return _by_series(native.kernels.logarithm, _ATANH_SERIES, x)
     fraction, twos = np.frexp(np.maximum(floats(x), 1e-300))

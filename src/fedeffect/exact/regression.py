@@ -68,7 +68,7 @@ def one_pass(
         given = native.dense(coefficients, units, logistic, shares, labels, known)
         native.kernels.regression_pass(*kernel_arguments(fmap, codes), *given, TABLE, *found)
         return found
-    predictor = predict_codes(fmap, codes, coefficients) * units[:, None]
+    predictor = predict_codes(fmap, codes, coefficients, units)
     loss, residual, _ = errors(logistic, shares, predictor, labels, known)
     return Pass(
         whole_loss(loss), accumulate_codes(fmap, codes, whole_residuals(logistic, residual)), predictor

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from fedeffect.exact import native
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.rows import Shorts
+from fedeffect.exact.tracing import Traced
 
 ONE = 2.0**20
 """A term is rounded to a whole multiple of one part in this."""
@@ -32,7 +33,7 @@ def summed(whole_values: Floats) -> Whole:
 
 def masked_sums(masks: Flags, values: Floats) -> Whole:
     """For each mask along the last axis, the sum of the rounded values where it holds."""
-    if not (native.kernels and len(values)):
+    if isinstance(values, Traced) or not (native.kernels and len(values)):
         return summed(masks * rounded(values))
     sums = np.empty(masks.shape[:-1], np.int64)
     native.kernels.masked_sums(*native.dense(masks.reshape(-1, len(values)), values), sums.reshape(-1))

@@ -23,7 +23,7 @@ class SparseFlags:
     """Compressed rows: row i has the flags `columns[starts[i] : starts[i + 1]]`, in rising order."""
 
     starts: Whole  # one more than there are rows, from 0
-    columns: NDArray[np.int32]
+    columns: NDArray[np.int32 | np.uint16]
     width: int
 
     @classmethod
@@ -51,10 +51,13 @@ class SparseFlags:
         if native.kernels:
             starts = np.empty_like(self.starts)
             moved = np.empty(len(self.columns) + added.size, np.int32)
-            native.kernels.moved_flags(*native.dense(self.starts, self.columns, places, added), starts, moved)
+            given = self.starts, self.columns.astype(np.int32, copy=False), places, added
+            native.kernels.moved_flags(*native.dense(*given), starts, moved)
             return SparseFlags(starts, moved[: starts[-1]], len(kept))
         each = added.shape[1]
-        moved = places.take(np.insert(self.columns, np.repeat(self.starts[1:], each), added.ravel()))
+        moved = places.take(
+            np.insert(self.columns.astype(np.int32), np.repeat(self.starts[1:], each), added.ravel())
+        )
         entries = np.flatnonzero(moved >= 0)
         starts = np.searchsorted(entries, self.starts + each * np.arange(len(self.starts)))
         return SparseFlags(starts, moved[entries], len(kept))
@@ -63,25 +66,28 @@ class SparseFlags:
         return self.extended(np.zeros((len(self.starts) - 1, 0), np.int32), 0, kept)
 
     def row_sums(self, values: Whole) -> Whole:
-        """For each row, the sum of its columns' values. They may be (functions, columns), for up to 16."""
+        """For each row, the sum of its columns' values. They may be (functions, columns)."""
         table = np.atleast_2d(values)
-        sums = np.zeros((len(self.starts) - 1, len(table)), np.int64)
-        if native.kernels:
-            native.kernels.flag_row_sums(*native.dense(self.starts, self.columns, table.T), sums)
+        sums = np.zeros((len(table), len(self.starts) - 1), np.int64)
+        if kernels := native.kernels:
+            kernel = kernels.short_flag_row_sums if self.columns.itemsize == 2 else kernels.flag_row_sums
+            kernel(*native.dense(self.starts, self.columns, table), sums)
         else:
             filled = np.flatnonzero(self.lengths)
-            for function, own in enumerate(table):
-                sums[filled, function] = np.add.reduceat(own.take(self.columns), self.starts[filled])
-        return sums.T.reshape(*values.shape[:-1], len(sums))
+            for own, found in zip(table, sums, strict=True):
+                found[filled] = np.add.reduceat(own.take(self.columns), self.starts[filled])
+        return sums.reshape(*values.shape[:-1], sums.shape[1])
 
     def column_sums(self, values: Floats) -> Whole:
         """The same for each column, of its rows' values. They must be whole, and add up to under 2**53."""
         table = np.atleast_2d(values)
-        sums = np.zeros((self.width, len(table)), np.int64)
-        if native.kernels:
-            whole = table.T.astype(np.int64)
-            native.kernels.flag_column_sums(*native.dense(self.starts, self.columns, whole), sums)
+        sums = np.zeros((len(table), self.width), np.int64)
+        if kernels := native.kernels:
+            kernel = (
+                kernels.short_flag_column_sums if self.columns.itemsize == 2 else kernels.flag_column_sums
+            )
+            kernel(*native.dense(self.starts, self.columns, table.astype(np.int64)), sums)
         else:
-            for function, own in enumerate(table):
-                sums[:, function] = np.bincount(self.columns, np.repeat(own, self.lengths), self.width)
-        return sums.T.reshape(*values.shape[:-1], self.width)
+            for own, found in zip(table, sums, strict=True):
+                found[:] = np.bincount(self.columns, np.repeat(own, self.lengths), self.width)
+        return sums.reshape(*values.shape[:-1], self.width)

@@ -1,11 +1,17 @@
 """All that the scores may know of the learner."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Any, Protocol, TypeVar
 
-from fedeffect.cohort.model_rows import ModelRows
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.blocks import Span
 from fedeffect.exact.maths import Floats
+from fedeffect.study.model import Estimand
+
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -46,12 +52,38 @@ class Fitted:
         """The propensity by which overlap is reported."""
         return self.propensity if self.calibrated is None else self.calibrated
 
+    @classmethod
+    def joined(cls, pieces: Sequence[tuple["Fitted", slice]]) -> "Fitted":
+        """Those rows of each, in turn. One piece is not copied."""
+
+        def join(values: Sequence[Any]) -> Any:
+            if isinstance(values[0], Mapping):
+                return {name: join([each[name] for each in values]) for name in values[0]}
+            if not isinstance(values[0], np.ndarray):
+                return values[0]
+            parts = [each[..., rows] for each, (_, rows) in zip(values, pieces, strict=True)]
+            return parts[0] if len(parts) == 1 else np.concatenate(parts, axis=-1)
+
+        return cls(**join([vars(fitted) for fitted, _ in pieces]))
+
+
+def members_of(estimand: Estimand, propensity: Floats, treated: NDArray[Any]) -> Floats:
+    """How far each row counts in the estimand's population: h(e) + h'(e) (treated - e)."""
+    if estimand == "ate":
+        return np.ones_like(propensity)
+    if estimand == "att":
+        return treated.astype(np.float64)
+    return np.square(treated - propensity)
+
 
 class SiteFit(Protocol):
-    """The shared models, adapted to one site. It holds no rows, and is safe to use from several threads."""
+    """The shared models, adapted to one site's cohort. It is safe to use from several threads."""
 
     @property
     def freedom(self) -> float:
         """The degrees of freedom that the outcome's model spent on the very rows that it predicts."""
 
-    def predict(self, rows: ModelRows) -> Fitted: ...
+    def of_rows(self, start: int, stop: int) -> Fitted: ...
+
+    def each(self, work: Callable[[int, int, Fitted], Result], spans: Sequence[Span]) -> Iterator[Result]:
+        """The work on each of the cohort's blocks, in order. It may cut them further, between patients."""

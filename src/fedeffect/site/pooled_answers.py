@@ -27,7 +27,7 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site import answers as learning
 from fedeffect.learner.site.open_parts import open_part
-from fedeffect.learner.site.site_fit import fit_site
+from fedeffect.learner.site.paged_fit import PagedFit
 from fedeffect.learner.site.sparse import answers as sparse_learning
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_steps import with_own_steps
@@ -71,6 +71,8 @@ class _Rows(WithOtherOutcomes):
     source: CohortHistory | None
     learned_from: Cohort
     indicators: tuple[int, ...]
+    fits: dict[tuple[str, str], SiteFit] = dataclasses.field(default_factory=dict)
+    """Those that this answer has made, with their predictions."""
 
     def read(self, start: int, stop: int) -> ModelRows:
         rows = self.learned_from.read(start, stop)
@@ -151,7 +153,9 @@ def _site_models(request: Message, cohort: _Rows) -> SiteFit:
     core = core_of(request)
     core = with_header(core, replace(header_of(core), step="score", features=0, method=METHOD))
     key = sha256(core.encode()), cohort.encoded.coding
-    return cohort.workspace.memo.recall(("site fit", key), lambda: fit_site(SharedModels.of(request), cohort))
+    if key not in cohort.fits:
+        cohort.fits[key] = PagedFit(SharedModels.of(request), dataclasses.replace(cohort, fits={}), key)
+    return cohort.fits[key]
 
 
 def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:

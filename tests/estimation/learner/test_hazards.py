@@ -1,13 +1,10 @@
 """The hazards of a survival study, where the sicker and the treated are lost sooner."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from fedeffect.exact.features import FULL_SCALE
 from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
-from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.learner.problem import Model
@@ -85,8 +82,6 @@ def test_sites_fit_hazards_beside_one_whose_follow_up_ends_on_day_0():
 
 
 def test_a_site_finds_its_own_hazard_from_a_shared_one_that_is_past_the_cap():
-    cohort = studies.network([2000], 0).popitem()[1]
-    sample = replace(Sample.of(cohort, studies.problem(studies.GUIDES)), exposure=np.ones(2000))
     columns = OwnColumns(np.full((1, 2000), FULL_SCALE, np.int8), np.ones(1))
     lost = Regression(1.0 * (np.arange(2000) < 100), np.ones(2000), "log", np.array([0.04]))
-    assert np.exp(12 + newton(sample, lost, columns, np.full(2000, 12.0)).effects) == pytest.approx(0.05, 0.1)
+    assert np.exp(12 + newton(lost, columns, np.full(2000, 12.0)).effects) == pytest.approx(0.05, 0.1)

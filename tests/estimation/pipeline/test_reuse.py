@@ -10,9 +10,10 @@ from fedeffect.cohort import blocks
 from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.learner.site import paged_fit
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
-from fedeffect.site import answers, pooled_answers
+from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.site.harness import patients, question
 
@@ -44,7 +45,7 @@ def test_a_changed_subgroup_fits_nothing_and_changes_no_byte(tmp_path, monkeypat
     workspace = Workspace(tmp_path / "study", table_cache=tmp_path / "common")
     answer(first, table, workspace)
     with monkeypatch.context() as patch:
-        patch.setattr(pooled_answers, "fit_site", None)
+        patch.setattr(paged_fit, "fit_site", None)
         assert answer(variant, table, workspace) == afresh
     assert answer(variant, table, replace(workspace, memo=Memo())) == afresh
 

@@ -36,7 +36,6 @@ from fedeffect.study.table import Table
 from fedeffect.support.caching import cached_property
 
 _FORMAT = 9  # part of the stored file's name; raise it when the file's contents change
-_LEAST_RUNS = 8  # a judgement: with fewer runs, one thread would often be left waiting for the other
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -98,20 +97,17 @@ class EncodedCohort:
         block = self._block(start, stop, None)
         return block.labelled(self.models)
 
-    def runs(self) -> list[list[blocks.Span]]:
-        """Blocks that never split a patient, grouped into runs for one thread each.
-
-        The blocks are long, so that threads seldom wait for the GIL. A large cohort's runs end where its
-        chunks do, so that no two threads read the same bytes.
-        """
-        length, stops, runs, start = 2 * blocks.block_rows(self._described), self._chunks.stops, [], 0
+    def spans(self) -> list[blocks.Span]:
+        """Blocks that never split a patient. They are long, so that threads seldom wait for the GIL."""
+        length, stops, start = 2 * blocks.block_rows(self._described), self._chunks.stops, 0
+        spans: list[blocks.Span] = []
         for stop in stops:
             if stop - start >= length // 2 or start < stop == self.rows:
                 count = -((start - stop) // length)
                 cuts = {self._next_patient(start + (stop - start) * at // count) for at in range(count + 1)}
-                runs.append(list(pairwise(sorted(cuts))))
+                spans += pairwise(sorted(cuts))
                 start = stop
-        return runs if len(runs) >= _LEAST_RUNS else [[span] for run in runs for span in run]
+        return spans
 
     def _next_patient(self, row: int) -> int:
         length = 1

@@ -58,8 +58,8 @@ class WithOtherOutcomes:
             for column in (plan.time, *(plan.times or {}).values())
         }
 
-    def runs(self) -> list[list[Span]]:
-        return self.encoded.runs()
+    def spans(self) -> list[Span]:
+        return self.encoded.spans()
 
     def read(self, start: int, stop: int) -> ModelRows:
         return self.encoded.read(start, stop)

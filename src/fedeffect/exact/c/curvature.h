@@ -210,3 +210,16 @@ KERNEL Status curvature(const int8_t *left, Size lefts, const int8_t *right, Siz
     free(order);
     return status;
 }
+
+KERNEL Status weighed_grams(Block block, const int16_t *roots, Size models, const int16_t *dither, int64_t *total) {
+    int8_t *weighed = scratch(block.features * SPAN);
+    Status status = weighed ? DONE : NO_MEMORY;
+    for (Size row = 0; row < block.rows; row += SPAN)
+        for (Size m = 0, rows = least(SPAN, block.rows - row); status == DONE && m < models; m++) {
+            for (Size f = 0; f < block.features; f++)
+                weigh(line_of(block, f) + row, 1, rows, roots + m * block.rows + row, dither + row, weighed + f * rows);
+            status = curvature(weighed, block.features, weighed, block.features, rows, total + m * block.features * block.features);
+        }
+    free(weighed);
+    return status;
+}

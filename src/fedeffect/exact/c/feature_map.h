@@ -175,13 +175,30 @@ KERNEL void predict_models(const Tile *batch, Size pairs, const int32_t *paired,
         predict_batch(batch, pairs, paired + m, models, more + 1, sums + m);
 }
 
-/* Move one model's sums into its row of the totals. */
-INLINE void flush_wide(Wide *sums, Size count, int64_t *total) {
+/* Move one model's sums into its totals, which are whole numbers. After the last feature they are given their unit. */
+INLINE void flush_wide(Wide *sums, Size count, int is_first, double unit, double *total) {
     int32_t ordered[TILE];
     EACH(j, DEPTH) EACH(h, 2) EACH(i, LANES / 4)
         *(Four *)(ordered + j * SHORTS + 8 * i + 4 * h) = ((const Four *)&sums->part[j][h])[i];
-    for (Size i = 0; i < count; i++) total[i] += ordered[i];
-    memset(sums, 0, sizeof *sums);
+    if (is_first) for (Size i = 0; i < count; i++) total[i] = ordered[i] * unit;
+    else for (Size i = 0; i < count; i++) total[i] = (total[i] + ordered[i]) * unit;
+    EACH(j, DEPTH) EACH(h, 2) sums->part[j][h] = (Ints){0};
+}
+
+/* Several models' coefficients, their units, and their sums for a tile. */
+typedef struct {
+    int32_t *paired;
+    const double *units;
+    Size models, features;
+    Wide *sums;
+} Predictor;
+
+/* Add the terms of so many features, from `at` on. The models' totals are `stride` apart. */
+INLINE void add_terms(const Predictor *p, const Tile *values, Size at, Size some, Size count, double *total, Size stride) {
+    predict_models(values, (some + 1) / 2, p->paired + at / 2 * p->models, p->models, p->sums);
+    const int is_last = at + some == p->features;
+    for (Size m = 0; m < p->models && (is_last || (at + some) % (2 * SAFE_TERMS) == 0); m++)
+        flush_wide(p->sums + m, count, at < 2 * SAFE_TERMS, is_last ? p->units[m] : 1, total + m * stride);
 }
 
 /* (pairs of features, models): two coefficients in each. */
@@ -193,35 +210,62 @@ KERNEL int32_t *paired_coefficients(const int16_t *coefficients, Size models, Si
     return paired;
 }
 
-/* Add the predictions for the tile that was read last to `total`. `values` has room for a batch, or with `keep` for all. */
-KERNEL void predict_tile(const Work *work, const int32_t *paired, Size models, Tile *values, int keep, Wide *sums,
-                         Size count, int64_t *total, Size stride) {
-    const Size features = work->map->features;
-    for (Size at = 0; at < features; at += BATCH, values += keep * BATCH) {
-        const Size some = least(BATCH, features - at);
+INLINE int start_predictor(Predictor *p, const int16_t *coefficients, const double *units, Size models, Size features) {
+    *p = (Predictor){paired_coefficients(coefficients, models, features), units, models, features, zeros(models * sizeof(Wide))};
+    return p->paired && p->sums;
+}
+
+INLINE void end_predictor(Predictor *p) { free(p->paired), free(p->sums); }
+
+/* The predictions for the tile that was read last. `values` has room for a batch, or with `keep` for all. */
+KERNEL void predict_tile(const Work *work, const Predictor *p, Tile *values, int keep, Size count, double *found, Size stride) {
+    for (Size at = 0; !at || at < p->features; at += BATCH, values += keep * BATCH) {
+        const Size some = least(BATCH, p->features - at);
         for (Size f = 0; f < some; f++) {
             Shorts made[DEPTH];
             feature(work, at + f, made);
             EACH(j, DEPTH) values[f].part[j] = made[j];
         }
-        predict_models(values, (some + 1) / 2, paired + at / 2 * models, models, sums);
-        if ((at + some) % (2 * SAFE_TERMS) == 0 || at + some == features)
-            for (Size m = 0; m < models; m++) flush_wide(sums + m, count, total + m * stride);
+        add_terms(p, values, at, some, count, found, stride);
     }
 }
 
-KERNEL Status predict_codes(const FeatureMap *map, Codes codes, const int16_t *coefficients, Size models, int64_t *total) {
+KERNEL Status predict_codes(const FeatureMap *map, Codes codes, const int16_t *coefficients, const double *units, Size models,
+                            double *found) {
     Work work;
-    int32_t *paired = paired_coefficients(coefficients, models, map->features);
-    Wide *sums = zeros(models * sizeof *sums);
+    Predictor p;
     _Alignas(64) Tile batch[BATCH] = {0};
-    const Status status = start_work(&work, map) && paired && sums ? DONE : NO_MEMORY;
+    const Status status = start_work(&work, map) & start_predictor(&p, coefficients, units, models, map->features) ? DONE : NO_MEMORY;
     for (Size row = 0; status == DONE && row < codes.rows; row += TILE) {
         const Size count = least(TILE, codes.rows - row);
         read_tile(&work, codes, row, count);
-        predict_tile(&work, paired, models, batch, 0, sums, count, total + row, codes.rows);
+        predict_tile(&work, &p, batch, 0, count, found + row, codes.rows);
     }
-    end_work(&work), free(paired), free(sums);
+    end_work(&work), end_predictor(&p);
+    return status;
+}
+
+/* A few features at a time, over many tiles, since the processor can follow only so many streams from memory. */
+KERNEL Status predict(Block block, const int16_t *coefficients, const double *units, Size models, double *found) {
+    enum { STREAMS = 8, ROWS = 8192 };
+    Predictor p;
+    _Alignas(64) Tile batch[STREAMS] = {0};
+    Wide *sums = zeros(ROWS / TILE * models * sizeof *sums);
+    const Status status = start_predictor(&p, coefficients, units, models, block.features) && sums ? DONE : NO_MEMORY;
+    for (Size start = 0; status == DONE && start < block.rows; start += ROWS)
+        for (Size at = 0; !at || at < block.features; at += STREAMS)
+            for (Size row = start, some = least(STREAMS, block.features - at); row < least(start + ROWS, block.rows); row += TILE) {
+                const Size count = least(TILE, block.rows - row);
+                for (Size f = 0; f < some; f++) {
+                    int8_t last[TILE];
+                    const int8_t *bytes = line_of(block, at + f) + row;
+                    if (count < TILE) bytes = memcpy(memset(last, 0, TILE), bytes, count);
+                    EACH(j, DEPTH) batch[f].part[j] = widened(bytes + j * SHORTS);
+                }
+                const Predictor of_tile = {p.paired, units, models, block.features, sums + (row - start) / TILE * models};
+                add_terms(&of_tile, batch, at, some, count, found + row, block.rows);
+            }
+    end_predictor(&p), free(sums);
     return status;
 }
 

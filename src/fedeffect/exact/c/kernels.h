@@ -55,16 +55,46 @@ typedef struct {
     float longest;
 } Tables;
 
+/* Some of a block's features. The block may be a range of another's rows. */
+typedef struct {
+    const int8_t *at;
+    const int64_t *places;
+    Size stride, features, rows;
+} Block;
+
+/* A SparseFlags, whose columns take `size` bytes each. */
+typedef struct {
+    const int64_t *starts;
+    const void *columns;
+    Size rows, width;
+    int size;
+} Flags;
+
+enum { CONSTANT, LOAD, STORE, SUM, BINCOUNT, LOOK_UP, EXP, LOG, SQRT, RINT, TRUNC, CEIL, ABSOLUTE,
+       ADD, SUBTRACT, MULTIPLY, DIVIDE, MINIMUM, MAXIMUM, LESS, LESS_EQUAL, EQUAL, WHERE };
+
+/* One step of a program, and one of its arrays. */
+typedef struct {
+    int32_t op, to, operands[3], array, line;
+} Step;
+
+typedef struct {
+    char *at;
+    Size lines, length, stride, size;
+    char type;
+    int is_fixed;
+} Lines;
+
 typedef struct {
     Status (*features)(const FeatureMap *, Codes, int8_t *block);
-    Status (*predict_codes)(const FeatureMap *, Codes, const int16_t *coefficients, Size models, int64_t *total);
+    Status (*predict_codes)(const FeatureMap *, Codes, const int16_t *coefficients, const double *units, Size models,
+                            double *found);
     Status (*accumulate_codes)(const FeatureMap *, Codes, const int16_t *residuals, Size models, int64_t *total);
     Status (*regression_pass)(const FeatureMap *, Codes, const int16_t *coefficients, const double *units, Size models,
                               const Labels *, int64_t *loss, int64_t *score, double *predictor);
-    Status (*predict)(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
-                      int64_t *total);
-    Status (*accumulate)(const int8_t *block, Size features, Size rows, const int16_t *residuals, Size models,
-                         int64_t *total);
+    Status (*predict)(Block, const int16_t *coefficients, const double *units, Size models, double *found);
+    Status (*accumulate)(Block, const int16_t *residuals, Size models, int64_t *total);
+    Status (*weighed_grams)(Block, const int16_t *roots, Size models, const int16_t *dither, int64_t *total);
     Status (*curvature)(const int8_t *left, Size lefts, const int8_t *right, Size rights, Size rows, int64_t *total);
     void (*weigh)(const int8_t *block, Size features, Size rows, const int16_t *weights, const int16_t *dither,
                   int8_t *weighed);
@@ -113,6 +143,8 @@ typedef struct {
                       Size width, const int64_t *columns, const double *most, const double *starts, const double *spans,
                       const double *rates, Size intervals, uint64_t *sums, double *totals);
     Status (*table_products)(const Tables *, const int16_t *bins, Size rows, int16_t *values, float *lengths);
+    Status (*flag_products)(Flags, int to_rows, const int64_t *values, Size functions, uint64_t *sums);
+    Status (*evaluate)(const Step *, Size length, Size constants, Size room, const Lines *, Size rows);
 } Kernels;
 
 extern const Kernels avx512_kernels, avx2_kernels, portable_kernels;

@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 21, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 22, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, under which the GIL is kept; 512 KiB was slower, in journal/native-kernels.md */
 };
@@ -25,6 +25,7 @@ typedef struct {
 
 static int has_type(const Py_buffer *array, char type) {
     const char *format = array->format ? array->format : "B";
+    format += *format == '<'; /* as arrays that came from a message say */
     const char found = *format == 'l' ? (array->itemsize == 8 ? 'q' : 'i') : *format;
     return found == type && format[1] == 0 && (uintptr_t)array->buf % array->itemsize == 0;
 }
@@ -41,6 +42,11 @@ static int fits(Call *call, const Py_buffer *array, const char *word) {
         if (SIZE(letter) != array->shape[axis] || array->strides[axis] % array->itemsize) return 0;
     }
     return mark == '~' || PyBuffer_IsContiguous(array, 'C');
+}
+
+static void raise_for(Status status) {
+    if (status == NO_MEMORY) PyErr_NoMemory();
+    if (status == OUT_OF_RANGE) PyErr_SetString(PyExc_IndexError, "an index or a code is out of range");
 }
 
 static PyObject *run(PyObject *arguments, const char *signature, Status (*body)(Call *)) {
@@ -60,8 +66,7 @@ static PyObject *run(PyObject *arguments, const char *signature, Status (*body)(
         PyThreadState *thread = bytes < LONG_CALL ? NULL : PyEval_SaveThread();
         const Status status = body(&call);
         if (thread) PyEval_RestoreThread(thread);
-        if (status == NO_MEMORY) PyErr_NoMemory();
-        if (status == OUT_OF_RANGE) PyErr_SetString(PyExc_IndexError, "an index or a code is out of range");
+        raise_for(status);
     }
     while (held) PyBuffer_Release(call.array + --held);
     return PyErr_Occurred() ? NULL : PyLong_FromSsize_t(call.result);
@@ -98,11 +103,11 @@ FUNCTION(features, MAP_AND_CODES "bfr!") {
     return read_map(call, &map, &codes) ? kernels->features(&map, codes, ARRAY(8)) : OUT_OF_RANGE;
 }
 
-FUNCTION(predict_codes, MAP_AND_CODES "hmf qmr!") {
+FUNCTION(predict_codes, MAP_AND_CODES "hmf dm dmr!") {
     FeatureMap map;
     Codes codes;
     if (!read_map(call, &map, &codes)) return OUT_OF_RANGE;
-    return kernels->predict_codes(&map, codes, ARRAY(8), SIZE('m'), ARRAY(9));
+    return kernels->predict_codes(&map, codes, ARRAY(8), ARRAY(9), SIZE('m'), ARRAY(10));
 }
 
 FUNCTION(accumulate_codes, MAP_AND_CODES "hmr qmf!") {
@@ -120,12 +125,32 @@ FUNCTION(regression_pass, MAP_AND_CODES "hmf dm ?m dm fmr ?mr dt2 qm! qmf! dmr!"
     return kernels->regression_pass(&map, codes, ARRAY(8), ARRAY(9), SIZE('m'), &given, ARRAY(15), ARRAY(16), ARRAY(17));
 }
 
-FUNCTION(predict, "bfr hmf qmr!") {
-    return kernels->predict(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), SIZE('m'), ARRAY(2));
+static int places_below(const int64_t *places, Size count, Size limit) {
+    int sound = 1;
+    for (Size i = 0; i < count; i++) sound &= (uint64_t)places[i] < (uint64_t)limit;
+    return sound;
 }
 
-FUNCTION(accumulate, "bfr hmr qmf!") {
-    return kernels->accumulate(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), SIZE('m'), ARRAY(2));
+#define BLOCK "bvr~ qf "
+
+static int read_block(Call *call, Block *block) {
+    *block = (Block){ARRAY(0), ARRAY(1), call->array->strides[0], SIZE('f'), SIZE('r')};
+    return (SIZE('r') < 2 || !SIZE('v') || call->array->strides[1] == 1) && places_below(ARRAY(1), SIZE('f'), SIZE('v'));
+}
+
+FUNCTION(predict, BLOCK "hmf dm dmr!") {
+    Block block;
+    return read_block(call, &block) ? kernels->predict(block, ARRAY(2), ARRAY(3), SIZE('m'), ARRAY(4)) : OUT_OF_RANGE;
+}
+
+FUNCTION(accumulate, BLOCK "hmr qmf!") {
+    Block block;
+    return read_block(call, &block) ? kernels->accumulate(block, ARRAY(2), SIZE('m'), ARRAY(3)) : OUT_OF_RANGE;
+}
+
+FUNCTION(weighed_grams, BLOCK "hmr hr qmff!") {
+    Block block;
+    return read_block(call, &block) ? kernels->weighed_grams(block, ARRAY(2), SIZE('m'), ARRAY(3), ARRAY(4)) : OUT_OF_RANGE;
 }
 
 FUNCTION(curvature, "bfr bgr qfg!") {
@@ -146,12 +171,6 @@ FUNCTION(cell_sums, "bfr hmr hr bsr Bgs igcmf!") {
     if (SIZE('c') != CELLS) return OUT_OF_RANGE;
     return kernels->cell_sums(ARRAY(0), SIZE('f'), SIZE('r'), ARRAY(1), SIZE('m'), ARRAY(2), ARRAY(3), SIZE('s'), ARRAY(4),
                               SIZE('g'), ARRAY(5));
-}
-
-static int places_below(const int64_t *places, Size count, Size limit) {
-    int sound = 1;
-    for (Size i = 0; i < count; i++) sound &= (uint64_t)places[i] < (uint64_t)limit;
-    return sound;
 }
 
 static Status take_any(Call *call) {
@@ -378,6 +397,7 @@ FUNCTION(encode, "dk3 dn hn!") {
 }
 
 #include "events.h"
+#include "programs.h"
 #include "sparse.h"
 
 static const Kernels *path_named(const char *name) {
@@ -404,6 +424,7 @@ static PyObject *py_use(PyObject *module, PyObject *arguments) {
 static PyMethodDef methods[] = {
     METHOD(pick_rows), METHOD(number_pairs),
     METHOD(flag_row_sums), METHOD(flag_column_sums), METHOD(moved_flags), METHOD(history_flags), METHOD(with_ancestors),
+    METHOD(short_flag_row_sums), METHOD(short_flag_column_sums), METHOD(evaluate), METHOD(weighed_grams),
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
     METHOD(curvature), METHOD(weigh),    METHOD(histogram),     METHOD(matmul),     METHOD(cholesky),
     METHOD(total),     METHOD(matvec),   METHOD(solve_lower),   METHOD(polynomial), METHOD(encode),

@@ -26,22 +26,18 @@ KERNEL int64_t judge_tile(const Labels *given, Size m, Size at, Size count, cons
 KERNEL Status regression_pass(const FeatureMap *map, Codes codes, const int16_t *coefficients, const double *units,
                               Size models, const Labels *given, int64_t *loss, int64_t *score, double *predictor) {
     Work work;
-    int32_t *paired = paired_coefficients(coefficients, models, map->features);
+    Predictor p;
     Tile *values = zeros((map->features + 1) * sizeof *values), *residuals = zeros(models * sizeof *residuals);
-    Wide *sums = zeros(models * sizeof *sums);
-    int64_t *whole = scratch(models * TILE * sizeof *whole);
     Ints *pulls = zeros(map->features * models * sizeof *pulls);
-    const Status status = start_work(&work, map) && paired && values && residuals && sums && whole && pulls ? DONE : NO_MEMORY;
+    const int started = start_work(&work, map) & start_predictor(&p, coefficients, units, models, map->features);
+    const Status status = started && values && residuals && pulls ? DONE : NO_MEMORY;
     for (Size row = 0; status == DONE && row < codes.rows; row += TILE) {
         const Size count = least(TILE, codes.rows - row);
         read_tile(&work, codes, row, count);
-        memset(whole, 0, models * TILE * sizeof *whole), memset(residuals, 0, models * sizeof *residuals);
-        predict_tile(&work, paired, models, values, 1, sums, count, whole, TILE);
-        for (Size m = 0; m < models; m++) {
-            double *own = predictor + m * codes.rows + row;
-            for (Size i = 0; i < count; i++) own[i] = (double)whole[m * TILE + i] * units[m];
-            loss[m] += judge_tile(given, m, m * codes.rows + row, count, own, (int16_t *)(residuals + m));
-        }
+        memset(residuals, 0, models * sizeof *residuals);
+        predict_tile(&work, &p, values, 1, count, predictor + row, codes.rows);
+        for (Size m = 0, at = row; m < models; m++, at += codes.rows)
+            loss[m] += judge_tile(given, m, at, count, predictor + at, (int16_t *)(residuals + m));
         for (Size f = 0; f < map->features; f++) {
             Shorts held[DEPTH];
             EACH(j, DEPTH) held[j] = values[f].part[j];
@@ -49,6 +45,6 @@ KERNEL Status regression_pass(const FeatureMap *map, Codes codes, const int16_t 
         }
         flush_pulls(pulls, map->features, models, row, codes.rows, score);
     }
-    end_work(&work), free(paired), free(values), free(residuals), free(sums), free(whole), free(pulls);
+    end_work(&work), end_predictor(&p), free(values), free(residuals), free(pulls);
     return status;
 }

@@ -1,6 +1,6 @@
-/* Compressed rows, as exact/sparse.py and data/omop/history.py define them. Memory is the limit here, so every
+/* Compressed rows, as exact/sparse.py and data/omop/history.py define them. Apart from the products, every
  * processor takes the same path. Each index is checked as it is used, which saves a pass. */
-enum { WINDOW_BITS = 8, MOST_FUNCTIONS = 16 };
+enum { WINDOW_BITS = 8 };
 
 static int rises_within(const int64_t *starts, Size count, Size limit) {
     int sound = count > 0 && starts[0] >= 0 && starts[count - 1] <= limit;
@@ -8,44 +8,19 @@ static int rises_within(const int64_t *starts, Size count, Size limit) {
     return sound;
 }
 
-static inline __attribute__((always_inline)) Status flag_products(Call *call, const Size functions, const int to_rows) {
-    const int64_t *starts = ARRAY(0);
-    const uint32_t *columns = ARRAY(1);
-    int64_t *restrict by_row = ARRAY(to_rows ? 3 : 2), *restrict by_column = ARRAY(to_rows ? 2 : 3);
-    const Size rows = SIZE('r'), width = SIZE('w');
-    for (Size row = 0; row < rows; row++) {
-        int64_t own[MOST_FUNCTIONS];
-        for (Size f = 0; f < functions; f++) own[f] = to_rows ? 0 : by_row[row * functions + f];
-        for (int64_t at = starts[row], stop = starts[row + 1]; at < stop; at++) {
-            if (columns[at] >= width) return OUT_OF_RANGE;
-            int64_t *column = by_column + columns[at] * functions;
-            for (Size f = 0; f < functions; f++) {
-                if (to_rows) own[f] += column[f];
-                else column[f] += own[f];
-            }
-        }
-        if (to_rows) memcpy(by_row + row * functions, own, functions * sizeof *own);
-    }
-    return DONE;
+static Status flag_products(Call *call, int to_rows) {
+    if (SIZE('s') != SIZE('r') + 1 || !rises_within(ARRAY(0), SIZE('s'), SIZE('n'))) return OUT_OF_RANGE;
+    const Flags flags = {ARRAY(0), ARRAY(1), SIZE('r'), SIZE('w'), (int)call->array[1].itemsize};
+    return kernels->flag_products(flags, to_rows, ARRAY(2), SIZE('k'), ARRAY(3));
 }
 
-/* The usual numbers of functions get loops of their own, which keep a row's values in registers. */
-static inline __attribute__((always_inline)) Status unrolled_products(Call *call, const int to_rows) {
-    if (SIZE('s') != SIZE('r') + 1 || SIZE('k') > MOST_FUNCTIONS || !rises_within(ARRAY(0), SIZE('s'), SIZE('n')))
-        return OUT_OF_RANGE;
-    switch (SIZE('k')) {
-    case 1: return flag_products(call, 1, to_rows);
-    case 2: return flag_products(call, 2, to_rows);
-    case 3: return flag_products(call, 3, to_rows);
-    case 6: return flag_products(call, 6, to_rows);
-    case 9: return flag_products(call, 9, to_rows);
-    default: return flag_products(call, SIZE('k'), to_rows);
-    }
-}
+FUNCTION(flag_row_sums, "qs in qkw qkr!") { return flag_products(call, 1); }
 
-FUNCTION(flag_row_sums, "qs in qwk qrk!") { return unrolled_products(call, 1); }
+FUNCTION(short_flag_row_sums, "qs Hn qkw qkr!") { return flag_products(call, 1); }
 
-FUNCTION(flag_column_sums, "qs in qrk qwk!") { return unrolled_products(call, 0); }
+FUNCTION(flag_column_sums, "qs in qkr qkw!") { return flag_products(call, 0); }
+
+FUNCTION(short_flag_column_sums, "qs Hn qkr qkw!") { return flag_products(call, 0); }
 
 FUNCTION(moved_flags, "qs in iw ire qs! io!") {
     const int64_t *starts = ARRAY(0);

@@ -1,9 +1,8 @@
 /* Integer sums over a block of features. They are exact, so their order is free. */
 
-enum {
-    SAFE_TERMS = 256,      /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
-    PAIRS = REGISTERS / 8, /* of features, which `predict` holds in registers */
-};
+enum { SAFE_TERMS = 256 }; /* products of a byte and a short that 32 bits can hold: 256 x 2**7 x 2**15 = 2**30 */
+
+INLINE const int8_t *line_of(Block block, Size feature) { return block.at + block.places[feature] * block.stride; }
 
 /* Lane i of pairs[k] gets byte 4 i + k of both vectors, as shorts. */
 INLINE void pair_up(Bytes first, Bytes second, Shorts pairs[4]) {
@@ -15,78 +14,11 @@ INLINE void pair_up(Bytes first, Bytes second, Shorts pairs[4]) {
     }
 }
 
-/* One model's coefficients for a strip of 2 PAIRS features. */
-typedef union {
-    int16_t each[2 * PAIRS];
-    int32_t paired[PAIRS];
-} Strip;
-
-/* Add the strip's terms to `sums`, (rows / WIDTH, models, 4). A read beyond the last row goes on into the
- * next feature, which does no harm, but never beyond the block's remaining `bytes`. */
-INLINE void predict_strip(const int8_t *block, Size bytes, Size rows, const Strip *strips, Size models, Ints *sums) {
-    Size last = models;
-    while (last && !memcmp(strips + last - 1, &(Strip){{0}}, sizeof(Strip))) last--;
-    const int inside = (2 * PAIRS - 1) * rows + round_up(rows, WIDTH) <= bytes;
-    for (Size row = 0; last && row < rows; row += WIDTH, sums += 4 * models) {
-        Shorts pairs[PAIRS][4];
-        Bytes values[2 * PAIRS];
-        if (inside) EACH(f, 2 * PAIRS) values[f] = *(const Bytes *)(block + f * rows + row);
-        else EACH(f, 2 * PAIRS) values[f] = load_some(block, f * rows + row, bytes);
-        EACH(p, PAIRS) pair_up(values[2 * p], values[2 * p + 1], pairs[p]);
-        for (Size m = 0; m < last; m++) EACH(k, 4) {
-            Ints sum = sums[4 * m + k];
-            EACH(p, PAIRS) sum = add_pairs(sum, pairs[p][k], (Shorts)(strips[m].paired[p] + (Ints){0}));
-            sums[4 * m + k] = sum;
-        }
-    }
-}
-
-/* Move `sums` into `total`, whose models are `stride` apart. */
-INLINE void flush(int32_t *sums, Size rows, Size models, int64_t *total, Size stride) {
-    for (Size row = 0; row < rows; row += WIDTH)
-        for (Size m = 0; m < models; m++, sums += WIDTH) {
-            int32_t ordered[WIDTH];
-            for (int i = 0; i < LANES; i++) EACH(k, 4) ordered[4 * i + k] = sums[k * LANES + i];
-            for (Size i = 0; i < least(WIDTH, rows - row); i++) total[m * stride + row + i] += ordered[i];
-            memset(sums, 0, sizeof ordered);
-        }
-}
-
-/* The coefficients, strip by strip. */
-KERNEL Strip *strips_of(const int16_t *coefficients, Size features, Size models) {
-    Strip *strips = calloc((features / (2 * PAIRS) + 1) * models + 1, sizeof *strips);
-    for (Size m = 0; strips && m < models; m++)
-        for (Size f = 0; f < features; f++)
-            strips[f / (2 * PAIRS) * models + m].each[f % (2 * PAIRS)] = coefficients[m * features + f];
-    return strips;
-}
-
-KERNEL void predict_strips(const int8_t *block, Size features, Size rows, const Strip *strips, Size models,
-                           int32_t *sums) {
-    for (Size f = 0; f < features; f += 2 * PAIRS, strips += models)
-        predict_strip(block + f * rows, (features - f) * rows, rows, strips, models, (Ints *)sums);
-}
-
-KERNEL Status predict(const int8_t *block, Size features, Size rows, const int16_t *coefficients, Size models,
-                      int64_t *total) {
-    int32_t *sums = zeros(round_up(rows, WIDTH) * models * sizeof *sums);
-    Strip *strips = strips_of(coefficients, features, models);
-    const Status status = sums && strips ? DONE : NO_MEMORY;
-    for (Size f = 0; status == DONE && f < features; f += SAFE_TERMS) {
-        const Strip *first = strips + f / (2 * PAIRS) * models;
-        predict_strips(block + f * rows, least(SAFE_TERMS, features - f), rows, first, models, sums);
-        flush(sums, rows, models, total, rows);
-    }
-    free(sums), free(strips);
-    return status;
-}
-
 /* Add the sums of four features, of which `count` are real, to `models` (at most three) rows of `total`. */
-INLINE void accumulate_tile(const int8_t *block, Size count, Size features, Size rows, const int16_t *residuals,
-                            const int models, int64_t *total) {
-    const Size step = WIDTH / 2, whole = rows - rows % step;
+INLINE void accumulate_tile(Block block, Size first, Size count, const int16_t *residuals, const int models, int64_t *total) {
+    const Size features = block.features, rows = block.rows, step = WIDTH / 2, whole = rows - rows % step;
     const int8_t *feature[4];
-    EACH(f, 4) feature[f] = block + least(f, count - 1) * rows;
+    EACH(f, 4) feature[f] = line_of(block, first + least(f, count - 1));
     for (Size start = 0; start < whole; start += SAFE_TERMS * LANES) {
         Ints sums[4][3] = {0};
         for (Size row = start; row < least(start + SAFE_TERMS * LANES, whole); row += step) EACH(f, 4) {
@@ -107,12 +39,11 @@ INLINE void accumulate_tile(const int8_t *block, Size count, Size features, Size
     }
 }
 
-KERNEL Status accumulate(const int8_t *block, Size features, Size rows, const int16_t *residuals, Size models,
-                         int64_t *total) {
-    for (Size f = 0; f < features; f += 4)
+KERNEL Status accumulate(Block block, const int16_t *residuals, Size models, int64_t *total) {
+    for (Size f = 0; f < block.features; f += 4)
         for (Size m = 0; m < models; m += 3) EACH(more, 3) if (least(models - m, 3) == more + 1)
-            accumulate_tile(block + f * rows, least(4, features - f), features, rows, residuals + m * rows, more + 1,
-                            total + m * features + f);
+            accumulate_tile(block, f, least(4, block.features - f), residuals + m * block.rows, more + 1,
+                            total + m * block.features + f);
     return DONE;
 }
 

@@ -13,12 +13,16 @@
 #include "row_sums.h"
 #include "rows.h"
 
+#include "flags.h"
+#include "fused.h"
+
 const Kernels KERNELS = {
     features, predict_codes, accumulate_codes, regression_pass,
-    predict, accumulate, curvature, weigh, histogram, cell_sums,
+    predict, accumulate, weighed_grams, curvature, weigh, histogram, cell_sums,
     matmul, cholesky, solve_lower, total, polynomial, exponential, logarithm, logistic_errors, encode,
     take, look_up, decode, spread_bits, take_bits, number_values, pair_counts, drawn_below,
     short_product, short_gram,
     layer_inputs, layer_forward, layer_backward, layer_products,
     masked_sums, moments, binned_sums, exposures, table_products,
+    flag_products, evaluate,
 };

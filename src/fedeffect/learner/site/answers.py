@@ -17,7 +17,7 @@ from fedeffect.learner.site.noise_floor import further_noise, squares
 from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own
 from fedeffect.learner.site.pages import Page, Sums, added, pages
 from fedeffect.learner.site.passes import Sample, rounded
-from fedeffect.learner.site.predictions import Predictions
+from fedeffect.learner.site.predictions import Predictions, in_parts
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
@@ -63,8 +63,9 @@ def _sums(request: Request, sample: Sample) -> tuple[Sums, Sums]:
         sums = _surveyed(sample, request.survey, fits[GUIDES]) | _variation(sample, models, fits)
         return sums, _in_survey(fits[GUIDES]) | _in_variation(models, fits)
     guides = models.coefficients[GUIDES]
+    sample.lines(models.basis, [*guides, *in_parts(models.basis, guides)])
     effects = np.array([fit.effects for fit in fit_own(sample, design, guides)])
-    balancing = Balancing(sample, design, Predictions.of(sample, design, guides, effects))
+    balancing = Balancing(Predictions.of(sample, design, guides, effects))
     shares = sample.worth[TREATMENT]  # of a patient, to which the request's scale refers
     if request.stage == "imbalance":
         squared = {"imbalance": squares(balancing.gaps * shares), "curvature": squares(balancing.costs)}
@@ -197,11 +198,13 @@ def _balanced(models: SharedModels) -> NDArray[np.bool_]:
 
 def _imbalance(balancing: Balancing) -> Sums:
     """The imbalance and the terms' curvature, with the moments from which the solver invents patients."""
-    models = balancing.design.models
-    own = balancing.predictions.own
-    codes = balancing.sample.codes
-    (joint,) = balancing.sample.grams(
-        lambda rows: np.vstack([models.basis.fmap.features(codes[:, rows]), own.features[-1:, rows]]),
+    models, own, sample = (
+        balancing.predictions.models,
+        balancing.predictions.own,
+        balancing.predictions.sample,
+    )
+    (joint,) = sample.grams(
+        lambda rows: np.vstack([models.basis.fmap.features(sample.codes[:, rows]), own.features[-1:, rows]]),
         np.append(models.basis.scales, own.scales[-1]),
         balancing.costs[None],
     )

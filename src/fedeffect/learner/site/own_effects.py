@@ -9,14 +9,16 @@ import numpy as np
 from fedeffect.exact import features as exact
 from fedeffect.exact import linalg
 from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, exp, expit, log, total
-from fedeffect.learner.site.passes import Sample, rounded
-from fedeffect.messages.learner.linear import Features, Linear
+from fedeffect.learner.site.passes import Sample, grams, rounded
+from fedeffect.messages.learner.linear import Features, Index, Linear
 from fedeffect.messages.learner.models import Basis, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.request import LARGEST_RESIDUAL, residual_scales
 from fedeffect.messages.learner.terms import Term
+from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
 _PREDICTOR_RANGE = 6.0  # either side of its mean, as a feature
@@ -24,6 +26,7 @@ _MOST_LOG_HAZARD = 8.0  # for each whole follow-up
 _LEAST_EXPOSURE = 2.0**-10  # of the whole follow-up, which keeps the best hazard under that
 _MOST_STEPS = 50
 _SLOW, _CONVERGED = 0.02, 0.05  # what a step gains: over the last one's, and as a chi-squared
+_CONVERGED_NEAR = 2.0  # from another page's fit, which is so near that a step leaves a fiftieth at most
 _REWEIGHING = 0.2  # the deviation between sites of a learned term's coefficient, as a share of it
 
 
@@ -32,28 +35,36 @@ def as_column(centred: Floats) -> Floats:
     return centred.clip(-_PREDICTOR_RANGE, _PREDICTOR_RANGE)
 
 
+@fused
+def _as_feature(predictor: Floats, centre: float) -> Features:
+    return np.rint(as_column(predictor - centre) * (FULL_SCALE / _PREDICTOR_RANGE)).astype(np.int8)
+
+
 @dataclass(frozen=True)
 class OwnColumns:
     """The features of one model's own effects, for some rows. The last is the shared predictor."""
 
     features: Features
     scales: Floats
+    places: Index | None = None
+    """Those of the model's columns, if it shares the `features` with other models."""
 
     @classmethod
-    def of(cls, features: Features, basis: Basis, centred: Floats) -> "OwnColumns":
-        predictor = np.rint(as_column(centred) * (FULL_SCALE / _PREDICTOR_RANGE)).astype(np.int8)
-        return cls(np.vstack([features, predictor]), np.append(basis.scales, _PREDICTOR_RANGE))
+    def of(cls, features: Features, basis: Basis, predictor: Floats, centre: float = 0.0) -> "OwnColumns":
+        last = _as_feature(predictor, centre)
+        return cls(np.vstack([features, last]), np.append(basis.scales, _PREDICTOR_RANGE))
 
     def predict(self, coefficients: Floats) -> Floats:
         """(functions, rows), from coefficients (functions, columns)."""
-        return Linear(coefficients * self.scales)(self.features)
+        return Linear(coefficients * self.scales)(self.features, self.places)
 
     def sums(self, values: Floats) -> Floats:
         whole, unit = rounded(values)
-        return exact.accumulate(self.features, whole) * unit * (self.scales / FULL_SCALE)
+        return exact.accumulate(self.features, whole, self.places) * unit * (self.scales / FULL_SCALE)
 
-    def gram(self, sample: Sample, weights: Floats) -> Floats:
-        return sample.grams(lambda rows: self.features[:, rows], self.scales, weights[None])[0]
+    def gram(self, weights: Floats) -> Floats:
+        checkpoints.check()
+        return grams(self.features, self.places, self.scales, weights[None])[0]
 
 
 @dataclass(frozen=True)
@@ -124,26 +135,29 @@ def mean_of(predictor: Floats, link: str) -> Floats:
     return expit(predictor) if link == "logistic" else predictor
 
 
-def variance_of(mean: Floats, link: str) -> Floats:
-    """Of a guide, which is no hazard."""
-    return mean * (1 - mean) if link == "logistic" else np.ones_like(mean)
+Start = tuple[Floats, Floats]
+"""The effects and the factor of another page's fit."""
 
 
-def fit_own(sample: Sample, design: OwnDesign, coefficients: Floats) -> list[OwnFit]:
+def fit_own(
+    sample: Sample, design: OwnDesign, coefficients: Floats, starts: Sequence[Start] = ()
+) -> list[OwnFit]:
     """A fit for each row of shared coefficients, which are those of the leading models."""
     models = design.models
-    shared = sample.predict(models.basis, coefficients)
+    shared = sample.lines(models.basis, coefficients)
     features = sample.features(design.basis)
     scales = residual_scales(models).tolist()
     fits = []
     for m, offset in enumerate(shared):
-        columns = OwnColumns.of(features, design.basis, offset - models.centres[m])
+        columns = OwnColumns.of(features, design.basis, offset, models.centres[m])
         worth = sample.worth[m] / models.dispersions[m]
-        regression = Regression(sample.labels[m], worth, models.links[m], design.precisions[m], scales[m])
-        fit = newton(sample, regression, columns, offset)
+        regression = Regression(
+            sample.labels[m], worth, models.links[m], design.precisions[m], scales[m], sample.exposure
+        )
+        fit = newton(regression, columns, offset, starts[m] if starts else None)
         if fit.heed < 0.5:  # the shared model is plainly wrong here, so the site is freed from it
             freed = np.append(regression.precisions[:-1], 1.0)
-            fit = newton(sample, regression._replace(precisions=freed), columns, offset)
+            fit = newton(regression._replace(precisions=freed), columns, offset)
         fits.append(fit)
     is_swapped = bool(1 + fits[TREATMENT].effects[-1] < -0.5)
     return [replace(fit, is_swapped=is_swapped) for fit in fits]
@@ -155,23 +169,21 @@ class Regression(NamedTuple):
     link: str
     precisions: Floats  # of the effects' prior
     scale: float = 1.0  # of the residuals
+    exposure: Floats | float = 1.0  # for a hazard
 
 
-def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: Floats) -> OwnFit:
+def newton(regression: Regression, columns: OwnColumns, offset: Floats, start: Start | None = None) -> OwnFit:
     """Newton's method, which halves any step that raises the loss, and keeps a curvature while it serves."""
-    labels, worth, link, precisions, scale = regression
-    effects = np.zeros(len(precisions))
+    labels, worth, link, precisions, scale, exposure = regression
+    given = offset, labels, worth, exposure if link == "log" else 1.0, LARGEST_RESIDUAL * scale, link
+    effects, factor = start or (np.zeros(len(precisions)), None)
     step = np.zeros(len(precisions))
     least = np.inf
     gain = np.inf  # that the step promises, as a chi-squared
-    factor = None
     for _ in range(_MOST_STEPS):
         tried = effects + step
-        predictor = offset + columns.predict(tried[None])[0]
-        losses, residuals, variances = _errors(
-            predictor, labels, link, sample.exposure, LARGEST_RESIDUAL * scale
-        )
-        loss = float(linalg.dot(worth, losses) + linalg.dot(precisions, tried * tried) / 2)
+        losses, residuals, weights = _errors(columns.predict(tried[None])[0], *given)
+        loss = float(total(losses) + linalg.dot(precisions, tried * tried) / 2)
         if loss > least:
             step = step / 2
             if float(np.abs(step).max()) < 1e-3:
@@ -179,36 +191,45 @@ def newton(sample: Sample, regression: Regression, columns: OwnColumns, offset: 
             continue
         effects = tried
         least = loss
-        weights = worth * variances
-        residuals = worth * residuals
         gradient = columns.sums(residuals[None])[0] - precisions * effects
         if factor is not None:
             step = linalg.solve_factored(factor, gradient)
         if factor is None or linalg.dot(gradient, step) > _SLOW * gain:
-            factor = factorise(columns.gram(sample, weights), precisions)
+            factor = factorise(columns.gram(weights), precisions)
             step = linalg.solve_factored(factor, gradient)
         fit = OwnFit(columns, effects, precisions, residuals, weights, factor)
         gain = float(linalg.dot(gradient, step))
-        if gain < _CONVERGED:  # so short a step moves the residuals along a line
+        if gain < (
+            _CONVERGED_NEAR if start else _CONVERGED
+        ):  # so short a step moves the residuals along a line
             moves = weights * columns.predict(step[None])[0]
             return replace(fit, effects=effects + step, residuals=residuals - moves)
     return fit
 
 
+@fused
 def _errors(
-    predictor: Floats, labels: Floats, link: str, exposure: Floats, largest: float
+    own: Floats,
+    offset: Floats,
+    labels: Floats,
+    worth: Floats,
+    exposure: Floats | float,
+    largest: float,
+    link: str,
 ) -> tuple[Floats, Floats, Floats]:
-    """Each row's loss, residual and variance function."""
+    """Each row's loss, residual and variance function, times its worth."""
+    predictor = offset + own
     mean = mean_of(predictor, link)
     if link == "log":
         # An ending at time 0 would make the hazard infinite. And past its cap the loss must go on rising,
         # or a fit that starts there cannot come back.
         expected = mean * np.maximum(exposure, _LEAST_EXPOSURE)
         beyond = np.maximum(predictor - _MOST_LOG_HAZARD, 0.0)
-        return expected * (1 + beyond) - labels * predictor, labels - expected, expected
+        losses = expected * (1 + beyond) - labels * predictor
+        return worth * losses, worth * (labels - expected), worth * expected
     residuals = labels - mean
     if link == "logistic":
         losses = np.maximum(predictor, 0) - log(np.maximum(mean, 1 - mean)) - labels * predictor
-        return losses, residuals, variance_of(mean, link)
+        return worth * losses, worth * residuals, worth * (mean * (1 - mean))
     held = residuals.clip(-largest, largest)
-    return held * (residuals - held / 2), held, variance_of(mean, link)
+    return worth * (held * (residuals - held / 2)), worth * held, worth

@@ -4,10 +4,10 @@ Values are rounded to whole numbers on a scale that all the rows share, so no su
 the threads. Sums and coefficients are in the standard units of a `Basis`.
 """
 
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,17 +17,20 @@ from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact import features as exact
 from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.search.fit_sample import FitSample, codes_of
-from fedeffect.messages.learner.linear import Features, Linear
+from fedeffect.messages.learner.linear import Features, Index, Linear
 from fedeffect.messages.learner.models import Basis
 from fedeffect.messages.learner.regressions import EVENT, OUTCOME, Problem
 
 Result = TypeVar("Result")
 
 BLOCK_ROWS = 4096
+_FEATURES_EACH = 1 << 24
+"""Rows times features in one call of a kernel. It takes some milliseconds, which is worth a thread."""
 _DITHER = Stream("dither").integers(256, 1 << 13).astype(np.int16)
 
 
@@ -43,6 +46,7 @@ class Sample:
     workspace: Workspace
     exposure: Floats
     """Each row's share of follow-up at risk, if the sample is to fit hazards, and otherwise empty."""
+    _kept: dict[Hashable, Any] = field(default_factory=dict, init=False)
 
     @classmethod
     def of(cls, cohort: Cohort, problem: Problem) -> "Sample":
@@ -54,8 +58,8 @@ class Sample:
 
         def read(start: int, stop: int) -> NDArray[np.int64]:
             rows = cohort.read(start, stop)
-            codes[:, start:stop] = codes_of(rows)
-            labels[:, start:stop] = rows.labels * rows.known
+            codes[:-1, start:stop], codes[-1, start:stop] = rows.codes, rows.treated
+            np.multiply(rows.labels, rows.known, out=labels[:, start:stop])
             worth[:, start:stop] = rows.known
             return _patients(rows)
 
@@ -89,60 +93,87 @@ class Sample:
     def with_codes(self, codes: Shorts) -> "Sample":
         return replace(self, codes=codes)
 
-    def each(self, work: Callable[[slice], Result]) -> Iterator[Result]:
-        spans = _spans(self.rows, BLOCK_ROWS)
-        workspace = replace(self.workspace, threads=min(self.workspace.threads, len(spans)))
-        return each_block(lambda start, stop: work(slice(start, stop)), spans, workspace)
+    def recall(self, key: Hashable, make: Callable[[], Result]) -> Result:
+        """What has been worked out for these rows is kept with them."""
+        if key not in self._kept:
+            self._kept[key] = make()
+        return self._kept[key]
 
-    def add_up(self, work: Callable[[slice], NDArray[np.int64]]) -> NDArray[np.int64]:
-        results = self.each(work)
+    def each(self, work: Callable[[slice], Result], features: int | None = None) -> Iterator[Result]:
+        """Work that holds no block of features says how many it makes, and is given more rows at a time."""
+        blocks = 1 if features is None else max(_FEATURES_EACH // (BLOCK_ROWS * max(features, 1)), 1)
+        spans = _spans(self.rows, blocks * BLOCK_ROWS)
+        return each_block(lambda start, stop: work(slice(start, stop)), spans, self.workspace)
+
+    def add_up(self, work: Callable[[slice], NDArray[np.int64]], features: int | None = None) -> Any:
+        results = self.each(work, features)
         return sum(results, next(results))
 
     def features(self, basis: Basis) -> Features:
-        return basis.fmap.features(self.codes)
+        return self.recall(("features", id(basis)), lambda: (basis, basis.fmap.features(self.codes)))[1]
+
+    def lines(self, basis: Basis, coefficients: Iterable[Floats]) -> list[Floats]:
+        """Each function's value in every row. They are kept, and new ones share one pass over the terms."""
+        _, known = self.recall(("lines", id(basis)), lambda: (basis, dict[bytes, Floats]()))
+        keys = [(each + 0.0).tobytes() for each in coefficients]
+        if new := [key for key in dict.fromkeys(keys) if key not in known]:
+            linear = Linear(np.array(list(map(np.frombuffer, new))) * basis.scales)
+            if ("features", id(basis)) in self._kept:
+                parts = [linear(self.features(basis))]
+            else:
+                parts = list(
+                    self.each(lambda rows: linear.of_codes(basis.fmap, self.codes[:, rows]), len(basis))
+                )
+            known |= zip(new, parts[0] if len(parts) == 1 else np.hstack(parts), strict=True)
+        return [known[key] for key in keys]
 
     def predict(self, basis: Basis, coefficients: Floats) -> Floats:
         """(functions, rows), from coefficients (functions, terms)."""
-        linear = Linear(coefficients * basis.scales)
-        return np.hstack(list(self.each(lambda rows: linear.of_codes(basis.fmap, self.codes[:, rows]))))
-
-    def predict_by_arm(self, basis: Basis, coefficients: Floats) -> Floats:
-        """(arms, functions, rows): the same, had each row been in either arm."""
-        parts = np.vstack([coefficients * ~basis.is_signed, coefficients * basis.is_signed])
-        common, signed = np.split(self.predict(basis, parts), 2)
-        signed *= self.signs
-        return np.array([common - signed, common + signed])
+        return np.array(self.lines(basis, coefficients))
 
     def sums(self, basis: Basis, values: Floats) -> Floats:
         """(functions, terms): each term times the values (functions, rows)."""
         whole, unit = rounded(values)
-        sums = self.add_up(lambda rows: basis.fmap.accumulate(self.codes[:, rows], whole[:, rows]))
+        sums = self.add_up(
+            lambda rows: basis.fmap.accumulate(self.codes[:, rows], whole[:, rows]), len(basis)
+        )
         return sums * unit * (basis.scales / FULL_SCALE)
 
     def grams(self, features: Callable[[slice], Features], scales: Floats, weights: Floats) -> Floats:
-        """The products of features, for each row of weights.
+        """As `grams`, for features that are made a block at a time."""
+        roots, dither, units = _weighing(weights)
+        sums = self.add_up(lambda rows: exact.weighed_grams(features(rows), roots[:, rows], dither[rows]))
+        return sums * np.outer(scales, scales) * units
 
-        A feature is rounded with the weight's root, so no matrix has a negative eigenvalue.
-        """
-        largest = np.maximum(weights.max(axis=1, keepdims=True), 1e-12)
-        roots = np.rint(256 * np.sqrt(weights / largest)).astype(np.int16)
-        dither = np.resize(_DITHER, self.rows)
 
-        def products(rows: slice) -> NDArray[np.int64]:
-            block = features(rows)
-            sums = np.zeros((len(weights), len(scales), len(scales)), np.int64)
-            for root, matrix in zip(roots, sums, strict=True):
-                weighed = exact.weigh(block, root[rows], dither[rows])
-                exact.curvature(weighed, weighed, matrix)
-            return sums
+def grams(features: Features, places: Index | None, scales: Floats, weights: Floats) -> Floats:
+    """The products of features, for each row of weights.
 
-        return self.add_up(products) * np.outer(scales, scales) * (largest[..., None] / FULL_SCALE**2)
+    A feature is rounded with the weight's root, so no matrix has a negative eigenvalue.
+    """
+    roots, dither, units = _weighing(weights)
+    return exact.weighed_grams(features, roots, dither, places) * np.outer(scales, scales) * units
+
+
+def _weighing(weights: Floats) -> tuple[Shorts, Shorts, Floats]:
+    largest = np.maximum(weights.max(axis=1, keepdims=True), 1e-12)
+    return _roots(weights, largest), np.resize(_DITHER, weights.shape[1]), largest[..., None] / FULL_SCALE**2
+
+
+@fused
+def _roots(weights: Floats, largest: Floats) -> Shorts:
+    return np.rint(256 * np.sqrt(weights / largest)).astype(np.int16)
 
 
 def rounded(values: Floats) -> tuple[Shorts, Floats]:
     """Each row of values in 16 bits, and the column of their units."""
-    unit = np.maximum(np.abs(values).max(axis=1, keepdims=True), 1e-12) / 32767
-    return np.rint(values / unit).astype(np.int16), unit
+    unit = np.maximum(np.maximum(values.max(axis=1), -values.min(axis=1)), 1e-12)[:, None] / 32767
+    return _in_units(values, unit), unit
+
+
+@fused
+def _in_units(values: Floats, unit: Floats) -> Shorts:
+    return np.rint(values / unit).astype(np.int16)
 
 
 def _patients(rows: ModelRows) -> NDArray[np.int64]:

@@ -1,16 +1,19 @@
 """The models with a site's own effects, and what they say of some rows in each arm."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats, expit, logit
+from fedeffect.exact.fused import fused
+from fedeffect.exact.maths import Floats, expit, floats, logit
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, as_column, mean_of
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner import fourier
-from fedeffect.messages.learner.models import SharedModels
+from fedeffect.messages.learner.models import Basis, SharedModels, held_propensity
 from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT, is_kept, tilt
+from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
 
 _MOST_OVERFIT = 1.0
@@ -18,106 +21,127 @@ _MOST_OVERFIT = 1.0
 _TINY = 1e-9
 
 
+def in_parts(basis: Basis, coefficients: Floats) -> Floats:
+    """Each function's part that is common to the arms, and then each one's part that changes sign."""
+    return np.vstack([coefficients * ~basis.is_signed, coefficients * basis.is_signed])
+
+
+class Weights(NamedTuple):
+    """Each row's, before balancing."""
+
+    kept: Floats
+    """1 for a row that the study does not trim."""
+    weights: Floats
+    """The tilt over the chance of the row's own arm."""
+    leeway: Floats
+    """How freely balancing may move the weight. The treated define the ATT, so theirs stay 1."""
+
+
 @dataclass(frozen=True)
 class Predictions:
     design: OwnDesign
-    codes: Shorts
-    shared: Floats  # (arms, models, rows): the shared predictors
-    means: Floats  # (arms, models, rows)
+    sample: Sample
+    shared: list[Floats]  # each model's shared predictors, (arms, rows)
+    means: list[Floats]  # likewise
 
     @classmethod
     def of(cls, sample: Sample, design: OwnDesign, coefficients: Floats, effects: Floats) -> "Predictions":
-        models = design.models
-        shared = sample.predict_by_arm(models.basis, coefficients)
-        means = sample.predict_by_arm(design.basis, effects[: len(coefficients), :-1])
-        for m in range(len(coefficients)):
-            predictors = shared[:, m] + means[:, m]
-            predictors += effects[m, -1] * as_column(shared[:, m] - models.centres[m])
-            means[:, m] = mean_of(predictors, models.links[m])
-        return cls(design, sample.codes, shared, means)
+        models, count = design.models, len(coefficients)
+        shared = sample.lines(models.basis, in_parts(models.basis, coefficients))
+        sample.features(design.basis)
+        own = sample.lines(design.basis, in_parts(design.basis, effects[:count, :-1]))
+        by_model = []
+        for m, (centre, link) in enumerate(zip(models.centres[:count], models.links, strict=False)):
+            parts = shared[m], shared[count + m], own[m], own[count + m]
+            by_model.append(_by_arm(sample.codes[-1], *parts, effects[m, -1], centre, link))
+        return cls(design, sample, *map(list, zip(*by_model, strict=True)))
 
     @property
     def models(self) -> SharedModels:
         return self.design.models
 
-    @cached_property
-    def treated(self) -> Floats:
-        return self.codes[-1].astype(np.float64)
+    @property
+    def treated(self) -> Shorts:
+        return self.sample.codes[-1]
 
     @property
     def propensity(self) -> Floats:
-        return self.means[0, TREATMENT]
+        return self.means[TREATMENT][0]
 
     @cached_property
     def calibrated(self) -> Floats:
         """The propensity without its overfitting, by which overlap is judged: journal/sparse-doubts.md."""
         chances = self.propensity
-        for place, covariate in enumerate(self.models.problem.covariates):
+        for codes, covariate in zip(self.sample.codes, self.models.problem.covariates, strict=False):
             if covariate.overfit:
-                overfit = (self.codes[place] * covariate.overfit).clip(-_MOST_OVERFIT, _MOST_OVERFIT)
-                chances = expit(logit(chances.clip(_TINY, 1 - _TINY)) - overfit)
+                chances = _less_overfit(chances, codes, covariate.overfit)
         return chances
-
-    def observed(self, by_arm: Floats) -> Floats:
-        """Each row's value in its own arm."""
-        return np.where(self.codes[-1], by_arm[1], by_arm[0])
 
     @cached_property
     def own_predictors(self) -> Floats:
         """(arms, rows): the last of the `own` columns."""
-        return as_column(self.shared[:, OUTCOME] - self.models.centres[OUTCOME])
+        return as_column(self.shared[OUTCOME] - self.models.centres[OUTCOME])
 
     @cached_property
     def own(self) -> OwnColumns:
         """The outcome's, in each row's own arm."""
         basis = self.design.basis
-        return OwnColumns.of(basis.fmap.features(self.codes), basis, self.observed(self.own_predictors))
+        return OwnColumns.of(self.sample.features(basis), basis, observed(self.own_predictors, self.treated))
 
     @cached_property
-    def held_propensity(self) -> Floats:
-        return self.models.held(self.propensity)
+    def unbalanced(self) -> Weights:
+        problem, given = self.models.problem, (self.propensity, self.calibrated, self.treated)
+        return Weights(*_weights(*given, self.models.treated_share, problem.estimand, problem.trim))
 
     @cached_property
-    def represented(self) -> Floats:
-        """(arms, rows): the share of such patients that an arm stands for, which is 1 unless a chance is
-        held."""
-        held = self.held_propensity
-        return np.array([(1 - self.propensity) / (1 - held), self.propensity / held])
+    def fourier_rows(self) -> Sample:
+        """With the codes that the Fourier features read."""
+        midway = np.array([shared[0] + shared[1] for shared in self.shared[GUIDES]]) / 2
+        centred = midway - self.models.centres[GUIDES, None]
+        return self.sample.with_codes(fourier.with_predictors(self.sample.codes, centred))
 
-    @cached_property
-    def kept(self) -> Floats:
-        """1 for a row that the study does not trim."""
-        return is_kept(self.models.problem.trim, self.calibrated).astype(np.float64)
 
-    @cached_property
-    def weights(self) -> Floats:
-        """The tilt over the chance of the row's own arm."""
-        held = self.held_propensity
-        return (
-            self.kept * tilt(held, self.models.problem.estimand) / self.observed(np.array([1 - held, held]))
-        )
+@fused
+def observed(by_arm: Floats, treated: Shorts) -> Floats:
+    """Each row's value in its own arm."""
+    return np.where(treated, by_arm[1], by_arm[0])
 
-    @cached_property
-    def population(self) -> Floats:
-        """How far each row counts in the estimand's population: h(e) + h'(e) (treated - e)."""
-        match self.models.problem.estimand:
-            case "ate":
-                return self.kept
-            case "att":
-                return self.kept * self.treated
-            case "overlap":
-                return self.kept * np.square(self.treated - self.propensity)
 
-    @cached_property
-    def leeway(self) -> Floats:
-        """How freely balancing may move each row's weight. The treated define the ATT, so theirs stay 1."""
-        estimand = self.models.problem.estimand
-        leeway = (
-            self.kept * tilt(self.propensity, estimand) / tilt(np.array(self.models.treated_share), estimand)
-        )
-        return leeway * (1 - self.treated) if estimand == "att" else leeway
+@fused
+def _by_arm(
+    treated: Shorts,
+    common: Floats,
+    signed: Floats,
+    own_common: Floats,
+    own_signed: Floats,
+    multiple: float,
+    centre: float,
+    link: str,
+) -> tuple[Floats, Floats]:
+    """One model's shared predictors and its means, had each row been in either arm."""
+    signs = 2.0 * treated - 1
+    shared = np.stack([common - signed * signs, common + signed * signs])
+    own = np.stack([own_common - own_signed * signs, own_common + own_signed * signs])
+    return shared, mean_of(shared + own + multiple * as_column(shared - centre), link)
 
-    @cached_property
-    def fourier_codes(self) -> Shorts:
-        midway = (self.shared[0, GUIDES] + self.shared[1, GUIDES]) / 2
-        return fourier.with_predictors(self.codes, midway - self.models.centres[GUIDES, None])
+
+@fused
+def _less_overfit(chances: Floats, codes: Shorts, overfit: float) -> Floats:
+    return expit(
+        logit(chances.clip(_TINY, 1 - _TINY)) - (codes * overfit).clip(-_MOST_OVERFIT, _MOST_OVERFIT)
+    )
+
+
+@fused
+def _weights(
+    propensity: Floats,
+    calibrated: Floats,
+    treated: Shorts,
+    treated_share: float,
+    estimand: Estimand,
+    trim: tuple[float, float] | None,
+) -> tuple[Floats, Floats, Floats]:
+    kept, held = is_kept(trim, calibrated).astype(np.float64), held_propensity(propensity, treated_share)
+    leeway = kept * tilt(propensity, estimand) / tilt(floats(treated_share), estimand)
+    weights = kept * tilt(held, estimand) / np.where(treated, held, 1 - held)
+    return kept, weights, leeway * (1.0 - treated) if estimand == "att" else leeway

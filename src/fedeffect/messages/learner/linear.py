@@ -19,8 +19,8 @@ class Linear:
         step = np.maximum(np.abs(coefficients).max(axis=1, keepdims=True), 1e-9) / 32767
         self.whole, self.unit = np.rint(coefficients / step).astype(np.int16), step / FULL_SCALE
 
-    def __call__(self, features: Features) -> Floats:
-        return exact.predict(features, self.whole) * self.unit
+    def __call__(self, features: Features, places: Index | None = None) -> Floats:
+        return exact.predict(features, self.whole, self.unit[:, 0], places)
 
     def of_codes(self, fmap: Map, codes: NDArray[np.int16]) -> Floats:
-        return fmap.predict(codes, self.whole) * self.unit
+        return fmap.predict(codes, self.whole, self.unit[:, 0])

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from fedeffect.exact import feature_map as exact
 from fedeffect.exact.feature_map import BinaryGate, FeatureMap
 from fedeffect.exact.features import FULL_SCALE, INDICATOR, NUMBER, WEIGHT_BUDGET, WEIGHT_UNIT, Shape
+from fedeffect.exact.maths import Floats
 from fedeffect.messages.learner.problem import BLANK, CODE_UNIT, Covariate
 
 MOST_ATOMS = 3
@@ -72,8 +73,8 @@ class Map:
     def features(self, codes: NDArray[np.int16]) -> NDArray[np.int8]:
         return exact.features(self.outer, self.extended(codes))
 
-    def predict(self, codes: NDArray[np.int16], coefficients: NDArray[np.int16]) -> NDArray[np.int64]:
-        return exact.predict_codes(self.outer, self.extended(codes), coefficients)
+    def predict(self, codes: NDArray[np.int16], coefficients: NDArray[np.int16], units: Floats) -> Floats:
+        return exact.predict_codes(self.outer, self.extended(codes), coefficients, units)
 
     def accumulate(self, codes: NDArray[np.int16], residuals: NDArray[np.int16]) -> NDArray[np.int64]:
         return exact.accumulate_codes(self.outer, self.extended(codes), residuals)

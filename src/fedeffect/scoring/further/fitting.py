@@ -87,7 +87,7 @@ class _Page:
 
     def _curvature(self, with_constant: OwnColumns, weights: Floats) -> Floats:
         """With the site's level profiled out."""
-        gram = with_constant.gram(self.design.sample, weights)
+        gram = with_constant.gram(weights)
         return triangle(gram[1:, 1:] - np.outer(gram[0, 1:], gram[0, 1:]) / max(gram[0, 0], 1e-9))
 
     def _residuals(self, regression: Regression, predictor: Floats, worth: Floats) -> tuple[Floats, Floats]:

@@ -5,7 +5,7 @@ are drawn towards the network's, so a small site is adjusted as a large one is, 
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
@@ -139,22 +139,16 @@ class Recorded:
         precisions = floats(
             [_INTERCEPT_PRECISION, *[_SLOPE_PRECISION] * (len(basis) - 1), _MULTIPLE_PRECISION]
         )
-        for offsets, (own, sample, features) in zip(
-            self.shared.by_arm(label, *places), self._arms, strict=True
-        ):
-            regression = Regression(labels[own], worth[own], link, precisions)
-            sample, columns = (
-                replace(sample, exposure=exposure[own]),
-                OwnColumns.of(features, basis, offsets[own] / 2),
-            )
-            yield newton(sample, regression, columns, offsets[own]).effects if len(own) else 0 * precisions
+        for offsets, (own, features) in zip(self.shared.by_arm(label, *places), self._arms, strict=True):
+            regression = Regression(labels[own], worth[own], link, precisions, exposure=exposure[own])
+            columns = OwnColumns.of(features, basis, offsets[own] / 2)
+            yield newton(regression, columns, offsets[own]).effects if len(own) else 0 * precisions
 
     @cached_property
-    def _arms(self) -> list[tuple[Places, Sample, Features]]:
+    def _arms(self) -> list[tuple[Places, Features]]:
         """Each arm's rows."""
-        sample = self._sample
         return [
-            (own, sample.with_codes(sample.codes[-1:, own]), self._features.take(own, axis=1))
+            (own, self._features.take(own, axis=1))
             for own in map(np.flatnonzero, (~self.rows.treated, self.rows.treated))
         ]
 

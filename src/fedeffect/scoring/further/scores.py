@@ -60,7 +60,9 @@ class FurtherScores:
             apart = censoring.of_others(cohort, main, recording.ends, lambda rows: recording.on(rows).leaving)
             ends = {(): censoring, **apart}
         read = cohort.read(0, _LEADING_ROWS)
-        leading = _Rows(cohort.block(0, _LEADING_ROWS, ()), main.predict(read), recording.on(read), ends)
+        leading = _Rows(
+            cohort.block(0, _LEADING_ROWS, ()), main.of_rows(0, _LEADING_ROWS), recording.on(read), ends
+        )
         models = {each: leading.outcome(each).fit() for each in plan.measures() if each.outcome}
         return cls(recording, ends, weightings(plan, ends) if ends else {}, models)
 

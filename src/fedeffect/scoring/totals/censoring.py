@@ -5,14 +5,13 @@ come from the shared models, so they are as good at a site of ten patients as at
 journal/unequal-follow-up.md has the trials.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.cohort.blocks import each_block
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, FollowUp
 from fedeffect.exact.maths import Floats, exp, floats, total
@@ -55,10 +54,10 @@ class _ArmFit:
         self._sizes: list[int] = []
         self._pages: list[Hazard] = []
 
-    def add(self, columns: Floats, in_arm: Mask) -> None:
+    def add(self, columns: Floats) -> None:
         if sum(part.shape[1] for part in self._waiting) >= _PAGE_ROWS:
             self._fit_page()
-        self._waiting.append(columns.compress(in_arm, axis=1))
+        self._waiting.append(columns)
 
     def loss(self, clock: Clock) -> Loss:
         self._fit_page()
@@ -78,17 +77,19 @@ class _ArmFit:
         self._sizes.append(max(len(last), 1))
 
 
-def _predicted(cohort: Cohort, models: SiteFit) -> Iterator[tuple[Block, ModelRows, Fitted]]:
-    def of_block(start: int, stop: int) -> tuple[Block, ModelRows, Fitted]:
-        read = cohort.read(start, stop)
-        return cohort.block(start, stop, ()), read, models.predict(read)
-
-    return each_block(of_block, chain(*cohort.runs()), cohort.workspace)
-
-
 def _endings(lived: Floats, known: Mask, ending: NDArray[np.uint8]) -> Floats:
     last = hazards.last_at_risk_of_censoring(hazards.cells_of(lived, known), ending)
     return floats([last, ending == Ending.CENSORED])
+
+
+def _by_arm(
+    endings: Floats, weights: Floats, indices: Floats, treated: Mask, counted: Mask | bool
+) -> list[Floats]:
+    """What each arm's fit is told of its rows."""
+    return [
+        np.vstack([endings, weights, indices[:, arm]]).compress(counted & (treated == arm), axis=1)
+        for arm in (0, 1)
+    ]
 
 
 @dataclass(frozen=True)
@@ -107,11 +108,15 @@ class Censoring:
         leading = cohort.block(0, _PAGE_ROWS, ())
         clock = Clock.of(leading.outcome, leading.ending == Ending.EVENT)
         fits = _ArmFit(), _ArmFit()
-        for block, _, fitted in _predicted(cohort, models):
-            indices = log_hazards(fitted.means)
+
+        def of_block(start: int, stop: int, fitted: Fitted) -> list[Floats]:
+            block = cohort.block(start, stop, ())
             endings = _endings(block.outcome, block.known, block.ending)
-            for arm, fit in enumerate(fits):
-                fit.add(np.vstack([endings, fitted.weights, indices[:, arm]]), block.treated == arm)
+            return _by_arm(endings, fitted.weights, log_hazards(fitted.means), block.treated, True)
+
+        for by_arm in models.each(of_block, cohort.spans()):
+            for fit, columns in zip(fits, by_arm, strict=True):
+                fit.add(columns)
         scale = floats(plan.patient_scale)
         arms = tuple(fit.loss(clock) for fit in fits)
         levels = floats(
@@ -120,7 +125,7 @@ class Censoring:
                 for arm, fit in enumerate(fits)
             ]
         )
-        sample = _timed(leading, models.predict(cohort.read(0, _PAGE_ROWS)), scale, levels)
+        sample = _timed(leading, models.of_rows(0, _PAGE_ROWS), scale, levels)
         return cls(arms, clock, scale, levels, RiskScore.fit(plan.headline, arms, sample))
 
     def of_others(
@@ -132,18 +137,25 @@ class Censoring:
     ) -> "dict[Alike, Censoring]":
         """For the further outcomes whose follow-up has its own end, given rows' log hazards of each end."""
         fits = {places: (_ArmFit(), _ArmFit()) for places in ends}
-        for block, read, predicted in _predicted(cohort, models) if fits else ():
+
+        def of_block(start: int, stop: int, fitted: Fitted) -> list[tuple[_ArmFit, Floats]]:
+            block, usual = cohort.block(start, stop, ()), log_hazards(fitted.means)
             assert block.at_risk is not None
-            for places, own_index in leaving(read).items():
+            told: list[tuple[_ArmFit, Floats]] = []
+            for places, own_index in leaving(cohort.read(start, stop)).items():
                 first = block.others[places[0]]
                 followed = first.of_everyone(block.at_risk)
                 recorded = np.ones(len(own_index), bool)
                 recorded[first.missing] = False
                 endings = _endings(followed.lived, recorded, followed.ending)
-                indices = with_own_index(log_hazards(predicted.means), own_index)
-                for arm, fit in enumerate(fits[places]):
-                    columns = np.vstack([endings, predicted.weights, indices[:, arm]])
-                    fit.add(columns, recorded & (block.treated == arm))
+                by_arm = _by_arm(
+                    endings, fitted.weights, with_own_index(usual, own_index), block.treated, recorded
+                )
+                told += zip(fits[places], by_arm, strict=True)
+            return told
+
+        for fit, columns in chain.from_iterable(models.each(of_block, cohort.spans())) if fits else ():
+            fit.add(columns)
         return {
             places: replace(self, arms=tuple(fit.loss(self.clock) for fit in arms))
             for places, arms in fits.items()

@@ -1,7 +1,5 @@
 """A site's sums for the Census round."""
 
-from itertools import chain
-
 import numpy as np
 from numpy.typing import ArrayLike
 
@@ -35,7 +33,7 @@ def census_sums(
     def of_block(start: int, stop: int) -> Named:
         return _block_sums(cohort.block(start, stop, ()), kind)
 
-    sums = added(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace))
+    sums = added(blocks.each_block(of_block, cohort.spans(), cohort.workspace))
     parts = {
         each.name: (sums[each.name] / ONE).reshape(each.shape) for each in layout.parts if each.name in sums
     }
@@ -55,7 +53,7 @@ def census_sums(
 
 def squared_residuals(cohort: Cohort, models: SiteFit, reach: float) -> Floats:
     block = cohort.block(0, _PREDICTED_ROWS, ())
-    control, treated = models.predict(cohort.read(0, _PREDICTED_ROWS)).means["outcome"]
+    control, treated = models.of_rows(0, _PREDICTED_ROWS).means["outcome"]
     residuals = (block.outcome - np.where(block.treated, treated, control))[block.first & block.known]
     return np.append(len(residuals), total(np.square(residuals.clip(-reach, reach))))
 

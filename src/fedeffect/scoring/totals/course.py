@@ -72,7 +72,7 @@ class Course:
     @classmethod
     def of(cls, cohort: Cohort, models: SiteFit, further: SharedPredictors = NO_PREDICTORS) -> "Course":
         block, rows = cohort.block(0, _LEADING_ROWS, ()), cohort.read(0, _LEADING_ROWS)
-        means = models.predict(rows).means
+        means = models.of_rows(0, _LEADING_ROWS).means
         hazards, leaving = (
             np.where(block.treated, means[name][1], means[name][0]) for name in (EVENT, "censored")
         )

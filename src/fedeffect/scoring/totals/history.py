@@ -1,14 +1,11 @@
 """A site's sums for the balance of the history's flags, over the patients of Table 1."""
 
-from itertools import pairwise
-
 import numpy as np
 
-from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Cohort
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.row_sums import ONE, Whole, rounded
-from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.learner.site.sparse.history import CohortHistory, spans
 from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.learner.sparse.columns import distances
@@ -36,19 +33,16 @@ def balance_entries(
         sums = np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
         return np.where(negated, sums[:, -1:] - sums, sums)
 
-    def of_block(start: int, stop: int) -> Whole:
-        rows = cohort.read(start, stop)
-        fitted = models.predict(rows)
-        values = scales[:, rows.treated.astype(np.intp)] * is_kept(plan.trim, fitted.described)
+    def of_block(start: int, stop: int, fitted: Fitted) -> Whole:
+        block = cohort.block(start, stop, ())
+        values = scales[:, block.treated.astype(np.intp)] * is_kept(plan.trim, fitted.described)
         values[1] *= fitted.weights
-        excluded = cohort.block(start, stop).excluded
-        if excluded is not None:
-            values[:, excluded] = 0.0
+        if block.excluded is not None:
+            values[:, block.excluded] = 0.0
         return np.sum(
             [of_flags(start + first, values[:, first:last]) for first, last in spans(stop - start)], axis=0
         )
 
-    ends = [*range(0, cohort.rows, blocks.BLOCK_ROWS // 2), cohort.rows]
-    sums = blocks.each_block(of_block, pairwise(ends), cohort.workspace)
+    sums = models.each(of_block, cohort.spans())
     layout = Layout((narrowed(history_balance.balance_part(model), plan),), counts=0)
     return layout.pack([], {history_balance.NAME: sum(sums, next(sums)) / ONE})

@@ -1,15 +1,13 @@
 """A site's histogram of the odds of treatment, which `messages/score/odds.py` describes."""
 
 from collections.abc import Sequence
-from itertools import chain
 
 import numpy as np
 
-from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Cohort
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.row_sums import ONE, Whole, rounded
-from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.score.design_effects import DOUBLINGS
@@ -22,14 +20,14 @@ def odds_counts(cohort: Cohort, shared: SharedModels, models: SiteFit, arms: Seq
     usual = shared.treated_share / (1 - shared.treated_share)
     usual_here = (arms[1] + 1) / (arms[0] + 1)
 
-    def of_block(start: int, stop: int) -> Named:
-        block, fitted = cohort.block(start, stop, ()), models.predict(cohort.read(start, stop))
+    def of_block(start: int, stop: int, fitted: Fitted) -> Named:
+        block = cohort.block(start, stop, ())
         odds = fitted.propensity / np.maximum(1 - fitted.propensity, 1e-12)
         counted = block.first & is_kept(shared.problem.trim, fitted.described)
         within = _histograms(odds / usual_here, [counted])
         return {"odds": np.append(within, _histograms(odds / usual, [counted, *(block.subgroups & counted)]))}
 
-    sums = added(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace))
+    sums = added(models.each(of_block, cohort.spans()))
     return sums["odds"].reshape(-1, len(DOUBLINGS)) / ONE
 
 

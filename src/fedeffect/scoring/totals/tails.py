@@ -1,16 +1,13 @@
 """The patients at either end of the propensity: those whom a study trims, or who are unlikely to be in an
 arm."""
 
-from itertools import chain
-
 import numpy as np
 
-from fedeffect.cohort import blocks
 from fedeffect.cohort.rows import Block, Cohort
 from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.row_sums import ONE, Whole
-from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.score.plan import ScorePlan
@@ -23,9 +20,8 @@ from fedeffect.scoring.totals.weighted import Named, WeightedRows
 def left_after(trim: tuple[float, float], cohort: Cohort, models: SiteFit) -> Whole:
     """(2, arms): the rows that trimming leaves, and the patients among them who have a recorded outcome."""
 
-    def of_block(start: int, stop: int) -> Whole:
+    def of_block(start: int, stop: int, fitted: Fitted) -> Whole:
         block = cohort.block(start, stop, ())
-        fitted = models.predict(cohort.read(start, stop))
         kept = is_kept(trim, fitted.described)
         if block.excluded is not None:
             kept &= ~block.excluded
@@ -34,7 +30,7 @@ def left_after(trim: tuple[float, float], cohort: Cohort, models: SiteFit) -> Wh
             [np.count_nonzero(rows.arms & kept, axis=1), rows.patients(kept & block.known) // int(ONE)]
         )
 
-    return np.sum(list(blocks.each_block(of_block, chain(*cohort.runs()), cohort.workspace)), axis=0)
+    return np.sum(list(models.each(of_block, cohort.spans())), axis=0)
 
 
 def tail_sums(

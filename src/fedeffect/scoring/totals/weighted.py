@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.rows import Block, Places
 from fedeffect.exact.maths import Floats, expit, floats, logit
 from fedeffect.exact.row_sums import ONE, Whole
-from fedeffect.learner.interface import Fitted
+from fedeffect.learner.interface import Fitted, members_of
 from fedeffect.messages.learner.regressions import tilt
 from fedeffect.messages.score.plan import Heaviest
 from fedeffect.scoring.totals.intervals import NOBODY_LOST, Uncensored
@@ -243,11 +243,3 @@ class WeightedRows:
 
     def _own(self, by_arm: Floats) -> Floats:
         return np.where(self.treated, by_arm[1], by_arm[0])
-
-
-def members_of(estimand: Estimand, propensity: Floats, treated: Mask) -> Floats:
-    if estimand == "ate":
-        return np.ones_like(propensity)
-    if estimand == "att":
-        return treated.astype(np.float64)
-    return np.square(treated - propensity)

@@ -51,7 +51,7 @@ class Expansion:
         self._models = ["outcome", *(measure.model for measure in plan.terms.measures)]
         stop = min(cohort.rows, _LEADING_ROWS)
         block = cohort.block(0, stop)
-        fitted = models.predict(cohort.read(0, stop))
+        fitted = models.of_rows(0, stop)
         residuals, known = self._residuals(block, fitted)
         counts = np.count_nonzero(known, axis=1)
         self.usable: Mask = np.append(True, counts[1:] >= min(_FEW_VALUES, _FEW_SHARE * stop))

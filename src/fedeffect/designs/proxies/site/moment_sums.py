@@ -44,13 +44,12 @@ class MomentSums:
     ) -> "MomentSums":
         """A patient may move them `room` times as far as the noise on the network's sums allows."""
 
-        def of_block(start: int, stop: int) -> Named:
-            fitted = models.predict(cohort.read(start, stop))
+        def of_block(start: int, stop: int, fitted: Fitted) -> Named:
             block = cohort.block(start, stop)
             inside = np.ones_like(block.first) if subgroup is None else block.subgroups[subgroup]
             return _block_sums(expansion, block, inside, fitted, room)
 
-        sums = added(blocks.each_block(of_block, _spans(cohort), cohort.workspace))
+        sums = added(models.each(of_block, _spans(cohort)))
         whole = {name: each / (_UNIT * _UNIT) for name, each in sums.items()}
         terms = expansion.plan.terms
         together = expansion.together[:, terms.owner[:, None], terms.owner]

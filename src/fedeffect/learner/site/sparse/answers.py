@@ -145,7 +145,7 @@ def _step(request: Request, design: _Design, sample: Sample, is_contrary: bool) 
         rows = target.rows
         if not len(rows):
             continue
-        own = OwnLines.of(sample, columns, target, weights)
+        own = OwnLines.of(columns, target, weights)
         chances = own.chances(after[m, rows])
         residuals[m, rows] = target.worth * (chances - target.labels)
         change = target.worth * (chances - own.chances(before[m, rows]))

@@ -34,23 +34,22 @@ def own_columns(sample: Sample, problem: Problem, breadth: Floats) -> OwnColumns
 class OwnLines:
     """Over the rows of one target."""
 
-    sample: Sample
     regression: Regression
     columns: OwnColumns
     offset: Floats
 
     @classmethod
-    def of(cls, sample: Sample, columns: OwnColumns, target: Target, weights: Floats) -> "OwnLines":
+    def of(cls, columns: OwnColumns, target: Target, weights: Floats) -> "OwnLines":
         rows = target.rows
         precisions = np.append(_INTERCEPT_PRECISION, np.full(len(columns.scales) - 1, _SLOPE_PRECISION))
         regression = Regression(target.labels, target.worth * weights[rows], "logistic", precisions)
         columns = OwnColumns(columns.features.take(rows, axis=1), columns.scales)
-        return cls(sample.with_codes(sample.codes[:0, rows]), regression, columns, target.offset)
+        return cls(regression, columns, target.offset)
 
     def chances(self, predictor: Floats) -> Floats:
         """One more step is taken, since the change between two fits may be small."""
         offset = self.offset + predictor - total(predictor) / len(predictor)
-        fit = newton(self.sample, self.regression, self.columns, offset)
+        fit = newton(self.regression, self.columns, offset)
         gradient = self.columns.sums(fit.residuals[None])[0] - fit.precisions * fit.effects
         effects = fit.effects + linalg.solve_factored(fit.factor, gradient)
         return expit(offset + self.columns.predict(effects[None])[0])
@@ -58,7 +57,7 @@ class OwnLines:
     def information(self, score: Floats, chances: Floats) -> Floats:
         """On the intercept, and on a slope of the part of the score that the lines do not explain."""
         weights = self.regression.worth * chances * (1 - chances)
-        factor = factorise(self.columns.gram(self.sample, weights), self.regression.precisions)
+        factor = factorise(self.columns.gram(weights), self.regression.precisions)
         slopes = linalg.solve_factored(factor, self.columns.sums((weights * score)[None])[0])
         rest = (score - self.columns.predict(slopes[None])[0]).clip(-MOST_SCORE, MOST_SCORE)
         return total(np.array([weights, weights * rest * rest]))

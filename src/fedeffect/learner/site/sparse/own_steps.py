@@ -116,7 +116,7 @@ def _flags(
 def _lines(sample: Sample, problem: Problem, score: Floats, breadth: Floats) -> OwnLines:
     """A site that clearly chooses treatment the other way round fits the chance of being a control."""
     target, columns = target_of(sample, TREATMENT), own_columns(sample, problem, breadth)
-    lines = OwnLines.of(sample, columns, target, np.ones(sample.rows))
+    lines = OwnLines.of(columns, target, np.ones(sample.rows))
     terms = _errors(lines, 0 * score)[0] * (score - total(score) / len(score))
     if total(terms) < -_SURE * math.sqrt(total(terms * terms)):
         return replace(lines, regression=lines.regression._replace(labels=1 - target.labels))

@@ -1,0 +1,217 @@
+"""Records what a function does to each row of its arrays, as a program for the kernel in `c/fused.h`."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Any, NamedTuple, cast
+
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+from numpy.typing import NDArray
+
+Op = IntEnum(
+    "Op",
+    "CONSTANT LOAD STORE SUM BINCOUNT LOOK_UP EXP LOG SQRT RINT TRUNC CEIL ABSOLUTE "
+    "ADD SUBTRACT MULTIPLY DIVIDE MINIMUM MAXIMUM LESS LESS_EQUAL EQUAL WHERE",
+    start=0,
+)
+"""As `c/kernels.h` numbers them. Those that share a name with a ufunc are that ufunc."""
+
+
+class Node(NamedTuple):
+    """An operation on the values of earlier nodes. Some also read or write a line of one of the arrays."""
+
+    op: Op
+    operands: tuple[int, ...] = ()
+    array: int = 0
+    line: int = 0
+
+
+class Trace:
+    """Array 0 holds the function's own constants. Its arguments follow, and then its results."""
+
+    def __init__(self) -> None:
+        self.nodes: dict[Node, int] = {}
+        self.literals: list[float] = []
+        self._lines: dict[str, int] = {}
+
+    def node(self, node: Node) -> int:
+        return self.nodes.setdefault(node, len(self.nodes))
+
+    def argument(self, op: Op, array: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> "Traced":
+        nodes = np.array([self.node(Node(op, (), array, line)) for line in range(np.prod(shape, dtype=int))])
+        nodes.setflags(write=False)
+        return Traced(self, nodes.reshape(shape), dtype, array if op == Op.CONSTANT else None)
+
+    def traced(self, value: Any) -> "Traced":
+        if isinstance(value, Traced):
+            return value
+        values = np.asarray(value)
+        nodes = [self.node(Node(Op.CONSTANT, (), 0, self.hold([each]))) for each in values.ravel().tolist()]
+        return Traced(self, np.reshape(nodes, values.shape), values.dtype)
+
+    def hold(self, literals: Sequence[float]) -> int:
+        """The line of array 0 at which they start."""
+        line = self._lines.setdefault(repr(literals), len(self.literals))
+        self.literals += literals if line == len(self.literals) else ()
+        return line
+
+    def apply(self, op: Op, dtype: Any, *operands: Any, array: int = 0, line: int = 0) -> "Traced":
+        each = np.broadcast(*(self.traced(operand).nodes for operand in operands))
+        nodes = [self.node(Node(op, tuple(map(int, its)), array, line)) for its in each]
+        return Traced(self, np.reshape(nodes, each.shape), np.dtype(dtype))
+
+    def program(self, results: Sequence[Node]) -> NDArray[np.int32]:
+        """A step is an operation, the slot of its value, three operands' slots, an array and a line.
+
+        Constants come first. Then each value is made just before its first use, so that few need a slot.
+        """
+        nodes = [*self.nodes, *results]
+        order = sorted(_depth_first(nodes, len(self.nodes)), key=lambda at: nodes[at].op != Op.CONSTANT)
+        last_use = {operand: at for at in order for operand in nodes[at].operands}
+        slots: dict[int, int] = {}
+        free, count, steps = list[int](), 0, []
+        for at in order:
+            op, operands, array, line = nodes[at]
+            slots[at] = free.pop() if free else count
+            count = max(count, slots[at] + 1)
+            steps.append([op, slots[at], *[*map(slots.get, operands), 0, 0, 0][:3], array, line])
+            ended = {each for each in operands if last_use[each] == at} | ({at} - last_use.keys())
+            free += sorted(slots[each] for each in ended if nodes[each].op != Op.CONSTANT)
+        return np.array(steps, np.int32)
+
+
+def _depth_first(nodes: Sequence[Node], first_result: int) -> Iterator[int]:
+    done, waiting = set[int](), list(reversed(range(first_result, len(nodes))))
+    while waiting:
+        if needed := [each for each in nodes[waiting[-1]].operands if each not in done]:
+            waiting += reversed(needed)
+        elif (at := waiting.pop()) not in done:
+            done.add(at)
+            yield at
+
+
+@dataclass(frozen=True)
+class Reduced:
+    """A sum over the rows. It is known only at the end, so a function can only return it."""
+
+    op: Op
+    operands: tuple["Traced", ...]
+    shape: tuple[int, ...]
+
+
+class Traced(NDArrayOperatorsMixin):
+    """Stands for an array. It has a node for each element, with a last axis of length 1 for all the rows.
+
+    The kernel holds every value as a double, so whole numbers must stay within their type, and under 2**53.
+    """
+
+    def __init__(self, trace: Trace, nodes: Any, dtype: np.dtype[Any], table: int | None = None) -> None:
+        if dtype.kind == "f" and dtype != np.float64:
+            raise TypeError("a fused function computes in double precision")
+        self.trace, self.nodes, self.dtype, self._table = trace, np.asarray(nodes), dtype, table
+
+    def __getitem__(self, at: Any) -> "Traced":
+        if not isinstance(at, Traced):
+            return Traced(self.trace, self.nodes[at], self.dtype)
+        if self._table is None or self.nodes.ndim != 1 or at.dtype.kind == "b":
+            raise TypeError("only a keyword argument with one axis can be looked up, and only by numbers")
+        return self.trace.apply(Op.LOOK_UP, self.dtype, at, array=self._table)
+
+    def __setitem__(self, at: Any, value: "Traced") -> None:
+        self.nodes[at] = value.astype(self.dtype).nodes
+
+    def __len__(self) -> int:
+        if self.nodes.ndim < 2 and self._table is None:
+            raise TypeError("a fused function cannot count its rows")
+        return len(self.nodes)
+
+    def __iter__(self) -> Iterator["Traced"]:
+        return (self[at] for at in range(len(self)))
+
+    def __bool__(self) -> bool:
+        raise TypeError("a fused function cannot branch on its arrays")
+
+    def __array__(self, *_: Any, **__: Any) -> Any:
+        raise TypeError("a fused function cannot pass its arrays to this part of NumPy")
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *given: Any, out: Any = None) -> Any:
+        if method != "__call__":
+            raise TypeError(f"a fused function cannot call {method}")
+        dtype = ufunc(*map(_sample, given)).dtype
+        if ufunc in _REWRITTEN:
+            found = _REWRITTEN[ufunc](*given)
+        elif ufunc.__name__.upper() in Op.__members__ and ufunc not in (np.exp, np.log):
+            found = self.trace.apply(Op[ufunc.__name__.upper()], dtype, *given)
+        else:
+            return NotImplemented
+        if ufunc is np.add and dtype.kind == "b":
+            raise TypeError("a fused function joins flags with |")
+        if dtype.kind == "i":  # a whole number has no negative zero
+            found = self.trace.apply(Op.ADD, dtype, found, 0.0)
+        if out:
+            out[0][...] = found
+        return out[0] if out else Traced(self.trace, found.nodes, dtype)
+
+    def __array_function__(self, function: Any, _: Any, given: tuple[Any, ...], named: Any) -> Any:
+        first, *rest = given
+        if function is np.where:
+            return self.trace.apply(Op.WHERE, np.where(*map(_sample, given)).dtype, *given)
+        if function is np.ones_like:
+            return self.trace.traced(np.ones(self.nodes.shape, self.dtype))
+        if function is np.clip:
+            return self.trace.traced(first).clip(*rest)
+        if function is np.bincount:
+            return Reduced(Op.BINCOUNT, (first, rest[0]), (rest[1],))
+        if function is np.moveaxis:
+            return Traced(self.trace, function(self.nodes, *rest), self.dtype)
+        if function not in (np.stack, np.concatenate):
+            return NotImplemented
+        parts = list(map(self.trace.traced, first))
+        dtype = np.result_type(*(part.dtype for part in parts))
+        return Traced(self.trace, function([part.nodes for part in parts], *rest, **named), dtype)
+
+    def clip(self, low: Any, high: Any) -> Any:
+        return np.minimum(np.maximum(self, low), high)
+
+    def astype(self, dtype: Any) -> Any:
+        found: Any = self
+        if np.dtype(dtype).kind == "b":
+            found = np.not_equal(self, 0)
+        elif np.dtype(dtype).kind != "f" and self.dtype.kind == "f":
+            found = self.trace.apply(Op.TRUNC, dtype, self)
+        return Traced(self.trace, found.nodes, np.dtype(dtype), self._table)
+
+    def sum(self, axis: int) -> Any:
+        if self.dtype.kind == "f":
+            raise TypeError("NumPy's order of adding floats is its own")
+        if axis == -1:
+            return Reduced(Op.SUM, (self,), self.nodes.shape[:-1])
+        return sum(np.moveaxis(self.astype(np.int64), axis, 0))
+
+    def by_series(self, op: Op, constants: Sequence[float]) -> NDArray[np.float64]:
+        line = self.trace.hold([len(constants), *constants])
+        return cast(NDArray[np.float64], self.trace.apply(op, np.float64, self, line=line))
+
+
+def _sample(value: Any) -> Any:
+    """Something from which NumPy makes results of the same types."""
+    return np.ones(1, value.dtype) if hasattr(value, "dtype") else type(value)(1)
+
+
+def _flag(value: Any) -> Any:
+    if np.asarray(_sample(value)).dtype.kind != "b":
+        raise TypeError("a fused function takes &, | and ~ only of flags")
+    return value
+
+
+_REWRITTEN: dict[Any, Callable[..., Any]] = {
+    np.negative: lambda x: x * -1.0,
+    np.square: lambda x: x * x,
+    np.greater: lambda x, y: np.less(y, x),
+    np.greater_equal: lambda x, y: np.less_equal(y, x),
+    np.not_equal: lambda x, y: ~np.equal(x, y),
+    np.invert: lambda x: 1.0 - _flag(x),
+    np.bitwise_and: lambda x, y: _flag(x) * _flag(y),
+    np.bitwise_or: lambda x, y: np.maximum(_flag(x), _flag(y)),
+}
