@@ -148,8 +148,9 @@ def test_records_that_go_to_disk_keep_to_its_limit_and_leave_nothing_behind(tmp_
     ):
         if is_history:
             concepts = SimpleNamespace(arrays=lambda _: np.zeros((1, 1)))
-            rows = np.zeros(1 << 20, np.int64)
-            Histories(running, concepts, 1).add(rows, rows, 1)
+            Histories(running, concepts, 1).add(
+                np.array([0]), np.array([1 << 21]), np.zeros(1 << 21, np.uint32)
+            )
         else:
             running.run("CREATE TEMP TABLE noise AS SELECT hash(range) FROM range(100000000)")
     assert not [*tmp_path.iterdir()]

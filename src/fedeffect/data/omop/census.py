@@ -4,18 +4,20 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.pages import NO_DAY, Whole, is_among, ranges, run_starts
+from fedeffect.data.omop.pages import NO_DAY, Places, Whole, is_among, ranges, run_starts
 from fedeffect.data.omop.standard import calendar_of
 from fedeffect.data.omop.tables import KEYLESS, Tables
+from fedeffect.exact import native
 from fedeffect.exact.message import sha256
 from fedeffect.study.omop.events import DOMAINS, Domain
 
 DEATHS = -1
 """The place at which the table of deaths is counted."""
 _STRAY_SHARE, _STRAY_PATIENTS = 0.02, 20
-_PEOPLE = 1 << 14  # who are counted at a time
+_PEOPLE = 1 << 15  # who are counted at a time
 _MOST_KEPT = 50_000  # tallies
 
 
@@ -54,63 +56,94 @@ def take_census(tables: Tables, sets: Mapping[int, Whole], domains: Sequence[Dom
 
 
 def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]) -> Iterator[Tally]:
-    """A set of None stands for the deaths. Each record becomes a word: its set, person, table and faults."""
+    """A set of None stands for the deaths."""
     [people], calendar = tables.store.arrays("people"), calendar_of(tables, domains)
-    sources = [(DOMAINS.index(each), cdm.EVENTS[each]) for each in domains] + [(len(DOMAINS), cdm.DEATH)]
-    holders = {at: _holders(tables, table, sets) for at, table in sources}
-    held, held_dated = np.zeros((2, len(sets), 8), np.int64)
-    totals = np.zeros((6, len(sets)), np.int64)
-
-    def add(found: list[tuple[Whole, Whole]], has_ids: bool) -> None:
-        ids, owners = np.unique(np.concatenate([each[0] for each in found]), return_inverse=True)
-        words = np.sort(np.concatenate([each[1] for each in found]) | owners << 6)
-        starts = run_starts(words >> 3)
-        cells = (words[starts] >> 40) * 8 + (words[starts] >> 3 & 7)
-        np.add.at(held.ravel(), cells, 1)
-        np.add.at(held_dated.ravel(), cells, np.bitwise_or.reduceat(words, starts) & 1)
-        starts = run_starts(words >> 6)
-        records = np.diff(starts, append=len(words))
-        dates, undated, resultless = (np.add.reduceat(words >> bit & 1, starts) for bit in range(3))
-        known = (has_ids & is_among(ids, people))[words[starts] >> 6 & (2**34 - 1)]
-        shares = (known * (1000 * each // records) for each in (undated, resultless))
-        counts = known, known & (dates > 0), *shares, has_ids & ~known, records * (not has_ids)
-        for total, count in zip(totals, counts, strict=True):
-            np.add.at(total, words[starts] >> 40, count.astype(np.int64))
-
+    filled = [domain for domain in DOMAINS if domain in domains]
+    sources = [*(cdm.EVENTS[domain] for domain in filled), cdm.DEATH]
+    counts, holders = zip(*(_holders(tables, table, sets) for table in sources), strict=True)
+    bases = np.cumsum([0, *map(len, counts)]).tolist()
+    sums = _Sums(np.append(0, np.concatenate(counts).cumsum()), np.concatenate(holders), len(sets))
+    may_be_undated = [
+        calendar.is_undated(tables.store.arrays(f"{each.name}.days")[0]).any() for each in sources
+    ]
     edges = [-(2**63), *people[_PEOPLE::_PEOPLE].tolist(), 2**63]
-    for span in (*map(range, edges, edges[1:]), KEYLESS):
-        found = []
-        for at, table in sources:
-            firsts, places = holders[at]
-            counts = np.diff(firsts)
-            for picks in tables.picks(table, span, counts > 0):
-                faults = (picks.days != NO_DAY) | calendar.is_undated(picks.days) << 1 | at << 3
+    for at, span in enumerate([*map(range, edges, edges[1:]), KEYLESS]):
+        found, stops = [], [0]
+        for table, count, base, needs_days in zip(sources, counts, bases, may_be_undated, strict=False):
+            stops.append(stops[-1])
+            for picks in tables.picks(table, span, count > 0, needs_days=bool(needs_days)):
+                faults = np.ones(len(picks.rows), np.uint8)
+                if needs_days:
+                    faults[:] = (picks.days != NO_DAY) | calendar.is_undated(picks.days) << 1
                 if "result" in table.fields:
-                    faults |= (picks.whole("result") == 0) << 2
-                ids = np.zeros(len(faults), np.int64) if picks.keys is None else picks.keys[picks.owners]
-                own = counts[picks.meanings]
-                words = places[ranges(firsts[picks.meanings], own)] << 40 | np.repeat(faults, own)
-                found.append((np.repeat(ids, own), words))
+                    faults[picks.whole("result") == 0] |= 4
+                ids = np.zeros(len(faults), np.int64) if picks.keys is None else picks.keys.take(picks.owners)
+                found.append((ids, picks.meanings + base, faults))
+                stops[-1] += len(ids)
         if found:
-            add(found, span is not KEYLESS)
-    totals[2:4] //= 1000
-    for patients, dated, rest in zip(held.tolist(), held_dated.tolist(), totals.T.tolist(), strict=True):
-        order = sorted(range(len(DOMAINS)), key=dated.__getitem__)
-        by_domain = {DOMAINS[at]: patients[at] for at in order if patients[at]}
+            ids, meanings, faults = map(np.concatenate, zip(*found, strict=True))
+            sums.add(ids, meanings, faults, np.array(stops), people[at * _PEOPLE :], span is KEYLESS)
+    sums.totals[:, 2:4] //= 1000
+    for patients, dated, rest in zip(*sums.held.tolist(), sums.totals.tolist(), strict=True):
+        by_domain = {
+            filled[at]: patients[at]
+            for at in sorted(range(len(filled)), key=dated.__getitem__)
+            if patients[at]
+        }
         yield Tally(tuple(by_domain), _homes(by_domain), tuple(by_domain.values()), *rest)
 
 
+class _Sums:
+    def __init__(self, firsts: Whole, holders: Whole, sets: int) -> None:
+        """`holders` has the sets of each meaning, from its `firsts` on."""
+        self._firsts, self._holders = firsts, holders
+        self.held = np.zeros((2, sets, 8), np.int64)  # each table's people, and those of them with a date
+        self.totals = np.zeros((sets, 6), np.int64)  # the last fields of a `Tally`; shares are in thousandths
+
+    def add(
+        self,
+        ids: Whole,
+        meanings: Places,
+        faults: NDArray[np.uint8],
+        edges: Whole,
+        people: Whole,
+        is_keyless: bool,
+    ) -> None:
+        """Each table's records lie between two `edges`. Faults are bits: dated, undated, resultless."""
+        if native.kernels and not is_keyless:
+            given = ids, meanings, faults, edges, people, self._firsts, self._holders
+            native.kernels.tally_sets(*native.dense(*given), self.held, self.totals)
+            return
+        ids, owners = np.unique(ids, return_inverse=True)
+        counts = np.diff(self._firsts)[meanings]
+        words = np.repeat(
+            owners << 6 | np.repeat(np.arange(len(edges) - 1), np.diff(edges)) << 3 | faults, counts
+        )
+        words = np.sort(self._holders[ranges(self._firsts[meanings], counts)] << 40 | words)
+        starts = run_starts(words >> 3)
+        for held, count in zip(
+            self.held, (np.ones_like(starts), np.bitwise_or.reduceat(words, starts) & 1), strict=True
+        ):
+            np.add.at(held, (words[starts] >> 40, words[starts] >> 3 & 7), count)
+        starts = run_starts(words >> 6)
+        records = np.diff(starts, append=len(words))
+        dates, undated, resultless = (np.add.reduceat(words >> bit & 1, starts) for bit in range(3))
+        known = is_among(ids, people[:0] if is_keyless else people)[words[starts] >> 6 & (2**34 - 1)]
+        shares = (known * (1000 * each // records) for each in (undated, resultless))
+        totals = known, known & (dates > 0), *shares, ~known & (not is_keyless), records * is_keyless
+        np.add.at(self.totals, words[starts] >> 40, np.transpose(totals))
+
+
 def _holders(tables: Tables, table: cdm.CdmTable, sets: list[Whole | None]) -> tuple[Whole, Whole]:
-    """Where the sets of each of the table's meanings start, and their places."""
-    concepts = tables.meanings(table).concept
-    listed = [
-        np.zeros(int(table is cdm.DEATH), np.int64) if ids is None else ids[: len(ids) * table.is_coded]
-        for ids in sets
-    ]
+    """How many sets hold each of the table's meanings, and their places."""
+    if table is cdm.DEATH:
+        places = np.flatnonzero([ids is None for ids in sets])
+        return np.array([len(places)]), places
+    listed = [np.zeros(0, np.int64) if ids is None else ids for ids in sets]
     members, places = np.concatenate(listed), np.repeat(np.arange(len(sets)), [*map(len, listed)])
-    order = np.argsort(members)
+    order, concepts = np.argsort(members), tables.meanings(table).concept
     first, stop = (np.searchsorted(members[order], concepts, side) for side in ("left", "right"))
-    return np.append(0, (stop - first).cumsum()), places[order][ranges(first, stop - first)]
+    return stop - first, places[order][ranges(first, stop - first)]
 
 
 def _homes(patients: Mapping[Domain, int]) -> tuple[Domain, ...]:

@@ -10,16 +10,21 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Histories
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
+from fedeffect.data.omop.history import WINDOW_BITS, Entries
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.omop.tables import Tables
+from fedeffect.data.omop.pages import Places, Whole, run_starts
+from fedeffect.data.omop.tables import Picks, Tables
+from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS, Domain
 
+_UNMAPPED = -2  # in place of a concept's place
 _MEASURED = pa.schema(
     {"row": pa.int64()}
     | {name: types(cdm.EVENTS["measurement"])[name] for name in ("concept", "day", "value", "unit")}
@@ -32,6 +37,7 @@ def read_covariates(
     """A window keeps to the observation period of day 0.
 
     It gives, for each domain, the patients who have any record in a window, after their shares of concept 0.
+    One who has several rows counts by the first.
     """
     people, row, day0, observed_from = engine.arrays(
         "SELECT person, row, day0, observed_from FROM cohort ORDER BY person, row"
@@ -44,24 +50,20 @@ def read_covariates(
         after = np.arange(first, last + 1)
         bits = np.sum([((after >= low) & (after <= high)) << at for at, (low, high) in spans.items()], 0)
         concepts, [places] = tables.meanings(table).concept, tables.store.arrays(f"{table.name}.places")
-        wanted, is_unmapped = ~np.isin(concepts, barred), concepts == 0
-        is_covariate = ~is_unmapped & ~np.isin(concepts, arms)
-        records, lacking = np.zeros((2, len(people)), np.int64)
+        places = np.select([concepts == 0, np.isin(concepts, arms)], [_UNMAPPED, -1], places).astype(np.int32)
+        counts = np.zeros((2, len(people)), np.int64)
         days = day0 + np.maximum(observed_from, first), day0 + last
-        for picks in tables.picks(table, people, wanted, days):
-            owners = picks.places.take(picks.owners)
-            windows = bits.take(picks.days - (day0 + first).take(owners))
-            is_near = windows > 0
-            records[picks.places] += np.bincount(picks.owners[is_near], minlength=len(picks.places))
-            lacks = picks.owners[is_near & is_unmapped.take(picks.meanings)]
-            lacking[picks.places] += np.bincount(lacks, minlength=len(picks.places))
-            kept = np.flatnonzero(is_near & is_covariate.take(picks.meanings))
-            picks, own = picks.only(kept), row.take(owners.take(kept))
-            histories.add(own, places.take(picks.meanings), windows.take(kept))
+        for picks in tables.picks(table, people, ~np.isin(concepts, barred), days):
+            own, kept, entries = _in_windows(picks, places, bits.astype(np.uint8), day0[picks.places] + first)
+            counts[:, picks.places] += own[:2]
+            histories.add(row[picks.places], own[2], entries)
             if domain == "measurement":
+                picks = picks.only(kept)
                 numbers = (picks.values(name, _MEASURED.field(name).type) for name in ("value", "unit"))
-                found = pa.table([own, concepts[picks.meanings], picks.days, *numbers], schema=_MEASURED)
+                columns = row[picks.places][picks.owners], concepts[picks.meanings], picks.days, *numbers
+                found = pa.table([*columns], schema=_MEASURED)
                 yield found.filter(found["value"].is_valid())
+        records, lacking = counts[:, run_starts(people)]
         if patients := np.count_nonzero(records):
             unmapped[domain] = int((100 * lacking // np.maximum(records, 1)).sum()) // 100, int(patients)
 
@@ -75,3 +77,23 @@ def read_covariates(
     engine.run(f"ALTER TABLE {tables.copied(_MEASURED, measured())} RENAME TO measured")
     histories.write(arms, folder)
     return unmapped
+
+
+def _in_windows(
+    picks: Picks, places: Places, bits: NDArray[np.uint8], origins: Whole
+) -> tuple[Whole, Places, Entries]:
+    """Each owner's records in any window, unmapped ones and covariates. Then the last, and their entries.
+
+    `bits` has the windows of each day from an owner's origin. A meaning that is no covariate has no place.
+    """
+    if native.kernels:
+        counts = np.zeros((3, len(origins)), np.int64)
+        kept, entries = np.empty(len(picks.rows), np.int32), np.empty(len(picks.rows), np.uint32)
+        given = native.dense(picks.owners, picks.meanings, picks.days, places, bits, origins)
+        count = native.kernels.count_in_windows(*given, counts, kept, entries)
+        return counts, kept[:count], entries[:count]
+    windows, own = bits[picks.days - origins[picks.owners]], places[picks.meanings]
+    kinds = (windows > 0) & np.array([own == own, own == _UNMAPPED, own >= 0])
+    counts = np.array([np.bincount(picks.owners[each], minlength=len(origins)) for each in kinds])
+    kept = np.flatnonzero(kinds[2]).astype(np.int32)
+    return counts, kept, own[kept].astype(np.uint32) << WINDOW_BITS | windows[kept]

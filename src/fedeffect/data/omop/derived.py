@@ -16,16 +16,12 @@
 | `visits` | Each kind of visit, and whether most of those with an end last a night |
 """
 
-from collections.abc import Callable, Iterable
-from typing import Any
-
 import numpy as np
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import MOST_CONCEPTS
-from fedeffect.data.omop.pages import NO_DAY, Whole, run_starts
-from fedeffect.data.omop.periods import count_days
+from fedeffect.data.omop.pages import NO_DAY, Stretch, Whole, added_up, run_starts
 from fedeffect.data.omop.standard import Calendar, day_of, maps_to
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
@@ -38,7 +34,7 @@ _SHIFTED = day_of("2070-01-01")
 _ENDS = (_NEVER, day_of("2099-12-31"), day_of("2100-01-01"))
 
 
-def derive(engine: Engine, tables: Tables, each: Callable[..., Iterable[Any]]) -> None:
+def derive(engine: Engine, tables: Tables) -> None:
     store = tables.store
     filled = [
         table
@@ -54,9 +50,9 @@ def derive(engine: Engine, tables: Tables, each: Callable[..., Iterable[Any]]) -
     )
     calendar = Calendar(_SHIFTED_NEVER if is_shifted else _NEVER)
     store.put("never", np.array([calendar.never]))
-    dated = [cdm.DEATH, *filled]
-    counted = each(lambda table: count_days(tables.picks(table, as_stored=True)), dated)
-    for table, (days, records) in zip(dated, counted, strict=True):
+    for table in (cdm.DEATH, *filled):
+        whole = [Stretch(store.folder / table.name, page, 0, page.rows) for page in tables.pages(table)]
+        days, records = added_up(engine.ahead(Stretch.count_days, whole))
         store.put(f"{table.name}.days", days, records)
         is_dated = ~calendar.is_undated(days)
         filler = filler_date(days[is_dated], records[is_dated])

@@ -76,7 +76,10 @@ def check_columns(table: CdmTable, columns: Collection[str], where: object) -> N
 def typed(
     table: CdmTable, stored: dict[str, Any], spelling: Spelling, readings: Readings, where: object
 ) -> Any:
-    """One batch's columns, from those by name. An extra one that cannot be read is taken out of `stored`."""
+    """One batch's columns, from those by name. Ids may keep 32 bits.
+
+    An extra one that cannot be read is taken out of `stored`.
+    """
     columns = {}
     for name, field in table.fields.items():
         if (cells := stored.get(field.column)) is None:
@@ -131,7 +134,7 @@ def _values(field: Field, cells: Any, spelling: Spelling, clock: zones.Reading) 
 def _converted(field: Field, cells: Any, spelling: Spelling, clock: zones.Reading) -> Any:
     """The source's codes for a blank do not apply to ids: 999 may be a patient's number."""
     if field.kind == "id":
-        return reading.as_ids(cells)
+        return cells if cells.type == pa.int32() else reading.as_ids(cells)
     if field.kind == "text":
         return pc.utf8_trim_whitespace(cells.cast(pa.string()))
     if field.kind == "day" and cells.type == pa.date32() and not spelling.missing:

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop.pages import ranges
+from fedeffect.data.omop.pages import Whole, ranges
 from fedeffect.exact import native
 from fedeffect.exact.sparse import SparseFlags, concept_hashes
 from fedeffect.study.omop.events import Cells, Rows
@@ -24,6 +24,7 @@ _WINDOW_MASK = (1 << WINDOW_BITS) - 1
 MOST_CONCEPTS = 1 << (32 - WINDOW_BITS)
 _COUNTED_ROWS = 4096  # at a time
 
+Entries = NDArray[np.uint32]
 Words = NDArray[np.int64]
 """A row in the high half, and an entry in the low half."""
 
@@ -93,23 +94,21 @@ class StoredHistory:
         return self._sums[file].read(self._folder / file, start * width, (stop - start) * width).view(kind)
 
 
-def with_ancestors(words: Words, rows: range, ancestry: SparseFlags) -> tuple[Words, NDArray[np.uint32]]:
-    """Where each row's entries start, and the entries. `words` must be sorted, and hold all of those rows'.
+def with_ancestors(starts: Whole, given: Entries, ancestry: SparseFlags) -> tuple[Whole, Entries]:
+    """Where each row's entries start, and the entries, from the same of its records in any order.
 
     `ancestry` has a row for each place, which flags the places that it stands for.
     """
-    edges = np.arange(rows.start, rows.stop + 1) << 32
-    starts = np.searchsorted(words, edges)
-    words = words[starts[0] : starts[-1]]
-    places = _places_of(words)
-    counts = ancestry.lengths[places]
+    places = given >> WINDOW_BITS
+    counts = ancestry.lengths.take(places)
     if native.kernels:
-        entries = np.empty(counts.sum(), np.uint32)
-        given = starts - starts[0], words.astype(np.uint32), ancestry.starts, ancestry.columns
-        native.kernels.with_ancestors(*given, starts, entries)
-        return starts, entries[: starts[-1]]
+        new_starts, entries = np.empty_like(starts), np.empty(counts.sum(), np.uint32)
+        native.kernels.with_ancestors(starts, given, ancestry.starts, ancestry.columns, new_starts, entries)
+        return new_starts, entries[: new_starts[-1]]
+    edges = np.arange(len(starts)) << 32
+    words = np.repeat(edges[:-1], np.diff(starts)) | given & _WINDOW_MASK
     ancestors = ancestry.columns[ranges(ancestry.starts[places], counts)].astype(np.int64)
-    spread = united(np.sort(np.repeat(words - (places << WINDOW_BITS), counts) | ancestors << WINDOW_BITS))
+    spread = united(np.sort(np.repeat(words, counts) | ancestors << WINDOW_BITS))
     return np.searchsorted(spread, edges), spread.astype(np.uint32)
 
 

@@ -33,7 +33,7 @@ from fedeffect.dictionary.guesses import Guess
 from fedeffect.support import checked, checkpoints
 from fedeffect.support.threads import Threads
 
-_THREAD_MB = 100  # that a thread holds as it reads
+_THREAD_MB = 200  # that a thread holds as it reads
 _ROW_BYTES = 200  # of a row that is being merged
 
 
@@ -127,7 +127,7 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
                 index.tables[name] = replace(index.tables[name], pages=tuple(pages))
         if index.faults.keys() <= {table.name for table in cdm.EVENTS.values()}:  # or no study can be made
             with engine(allowance, folder / "spill") as running:
-                derived.derive(running, Tables(store, running), pool.map)
+                derived.derive(running, Tables(store, running))
     checked.write(folder / INDEX, [msgspec.msgpack.encode(index)])
     return Store(folder, index), state
 

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.pages import run_starts
-from fedeffect.data.omop.tables import Tables
+from fedeffect.data.omop.tables import Picks, Tables
+from fedeffect.exact import native
 from fedeffect.exact.maths import log, total
 
 WITNESSES = 20_000
@@ -25,8 +26,7 @@ _TRICKLE, _LULL = 0.1, 0.4  # shares of the usual rate: of a feed that has faile
 _EDGE_DAYS = 180  # on each side of the start or end of a trickle
 _MOST_TRICKLES = 4
 _EVER = 2**30
-_EARLIEST = 2**20  # days before 1970, which no date reaches
-_LOTS = 1_000_003
+_LOTS = 1_000_003  # this and the days of a spell are in exact/c/events.h too
 
 Days = NDArray[np.int64]
 
@@ -108,34 +108,48 @@ def _count(
     """
     order = np.argsort(witnesses.person, kind="stable")
     people, day0, first_day, last_day = (each[order].astype(np.int64) for each in witnesses)
-    concepts = tables.meanings(table).concept
+    described = np.array([abs(np.fmod(people, _LOTS)) * 40503, day0, first_day, last_day])
+    concepts, dates = tables.meanings(table).concept, tables.days(table)
     is_other = ~np.isin(concepts, () if studied is None else studied if table.is_coded else 0)
-    ever, tickets = np.full(len(people), _EVER), abs(np.fmod(people, _LOTS)) * 40503
-    dates, others, stages, draws = ([np.zeros(0, np.int64)] for _ in range(4))
+    bases = np.array([dates.start, (first_day - day0).min(initial=0)])
+    by_date, by_stage = (
+        np.zeros((2, len(dates)), np.int64),
+        np.zeros((last_day - day0).max(initial=0) + 1 - bases[1], np.int64),
+    )
+    ever, draws = np.full(len(people), _EVER), [np.zeros(0, np.int64)]
     for picks in tables.picks(table, people, (concepts != 0) | (not table.is_coded), (-ever, ever)):
-        words = np.sort(
-            picks.places.take(picks.owners) << 32
-            | (picks.days + _EARLIEST) << 1
-            | ~is_other.take(picks.meanings)
-        )
-        words = words[run_starts(words >> 1)]
-        owners, days = words >> 32, (words >> 1 & 0x7FFFFFFF) - _EARLIEST
-        dates.append(days)
-        stage = days - day0[owners]
-        read = np.flatnonzero((stage != 0) & (days >= first_day[owners]) & (days <= last_day[owners]))
-        owners, days, stage, shows = owners[read], days[read], stage[read], words[read] & 1 == 0
-        others.append(days[shows])
-        stages.append(stage[shows])
-        lots = ((days + 1_000_000) * 2654435761 + tickets[owners]) % _LOTS
-        spells = run_starts((owners << 32) + np.sign(stage) * (abs(stage) // _SPELL_DAYS))
-        drawn = np.minimum.reduceat(lots << 32 | np.arange(len(lots)), spells) & 0xFFFFFFFF
-        draws.append((days[drawn] + _EARLIEST) << 41 | lots[drawn] << 21 | owners[drawn])
+        drawn = _witnessed(picks, is_other, described.take(picks.places, 1), bases, by_date, by_stage)
+        at = drawn & 0xFFFFFFFF
+        draws.append((picks.days[at] - bases[0]) << 41 | drawn >> 32 << 21 | picks.places[picks.owners[at]])
     words = np.sort(np.concatenate(draws))
     is_kept = np.ones(len(words), bool)
     is_kept[_A_DATE:] = words[_A_DATE:] >> 41 != words[:-_A_DATE] >> 41
-    spelt = (words[is_kept] >> 41) - _EARLIEST - day0[words[is_kept] & (2**21 - 1)]
-    for found in (dates, [spelt], others, stages):
-        yield _Counts(*np.unique(np.concatenate(found), return_counts=True))
+    spells = np.bincount((words[is_kept] >> 41) + bases[0] - day0[words[is_kept] & (2**21 - 1)] - bases[1])
+    for counts, base in zip((by_date[0], spells, by_date[1], by_stage), [*bases, *bases], strict=True):
+        yield _Counts(np.flatnonzero(counts) + base, counts[counts > 0])
+
+
+def _witnessed(
+    picks: Picks, is_other: NDArray[np.bool_], witnesses: Days, bases: Days, by_date: Days, by_stage: Days
+) -> Days:
+    """Adds to the counts of days. It gives each spell's least lot, with a record of the day that drew it."""
+    if native.kernels:
+        draws = np.empty(len(picks.rows), np.int64)
+        given = native.dense(picks.owners, picks.meanings, picks.days, is_other, witnesses, bases)
+        return draws[: native.kernels.count_witnessed(*given, by_date, by_stage, draws)]
+    shows = is_other[picks.meanings]
+    at = np.lexsort((~shows, picks.days, picks.owners))
+    at = at[run_starts(picks.owners[at].astype(np.int64) << 32 | picks.days[at] - bases[0])]
+    np.add.at(by_date[0], picks.days[at] - bases[0], 1)
+    _, day0, first_day, last_day = witnesses[:, picks.owners[at]]
+    at = at[(picks.days[at] != day0) & (picks.days[at] >= first_day) & (picks.days[at] <= last_day)]
+    owners, days = picks.owners[at].astype(np.int64), picks.days[at].astype(np.int64)
+    stages = days - witnesses[1, owners]
+    np.add.at(by_date[1], days - bases[0], shows[at])
+    np.add.at(by_stage, stages - bases[1], shows[at])
+    lots = ((days + 1_000_000) * 2654435761 + witnesses[0, owners]) % _LOTS
+    spells = run_starts((owners << 32) + np.sign(stages) * (abs(stages) // _SPELL_DAYS))
+    return np.minimum.reduceat(lots << 32 | at, spells)
 
 
 def _evidence(witnesses: Witnesses, records: _Counts, outage: Outage, share: float) -> float:

@@ -4,10 +4,11 @@ A page has all the rows of some keys, in the order of the keys. A table's key is
 person. Each column is an array of the narrowest cells that hold it, and every read is checked.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -40,6 +41,9 @@ class Column(Struct, frozen=True, array_like=True):
     has_blanks: bool = False
     words: int = 0
     """If so many words of 8 bytes come before the cells, then the cell chooses one."""
+
+
+_BLANK = Column(0, 0, has_blanks=True)
 
 
 class Page(Struct, frozen=True, array_like=True):
@@ -80,9 +84,9 @@ def _encoded(name: str, values: Any, is_listed: bool) -> tuple[tuple[Any, ...], 
         return (sink.tell(),), [np.frombuffer(sink.getvalue(), np.uint8)]
     if values.type == pa.float64():
         values = pa.chunked_array([each.view(pa.int64()) for each in values.chunks])
-    has_blanks, step, words = values.null_count > 0, 0, np.zeros(0, np.int64)
-    if name == "id" and not has_blanks and values[-1].as_py() - values[0].as_py() == len(values) - 1:
-        values, step = pc.subtract(values, np.arange(len(values))), 1
+    has_blanks, words = values.null_count > 0, np.zeros(0, np.int64)
+    if name == "id" and not has_blanks and _counts_up(values):
+        return (0, values[0].as_py(), 1), []
     least, most = (each.as_py() for each in pc.min_max(values).values())
     if name == CODE:
         least, most = 0, max(most, 1 << 8)
@@ -93,20 +97,36 @@ def _encoded(name: str, values: Any, is_listed: bool) -> tuple[tuple[Any, ...], 
         least, most = 0, len(words) - 1 - has_blanks
     base = least - has_blanks
     cells = np.empty(len(values) * (most > base), np.min_scalar_type(most - base))
+    if cells.itemsize >= values.type.byte_width and name != CODE:  # so that no difference wraps round
+        values = values.cast(pa.int64())
     at = 0
-    for chunk in values.chunks if len(cells) else ():
+    for chunk in filter(len, values.chunks) if len(cells) else ():
         own, at = cells[at : at + len(chunk)], at + len(chunk)
-        if len(chunk):
-            raw = np.frombuffer(
-                chunk.buffers()[1],
-                f"i{chunk.type.byte_width}",
-                len(chunk),
-                chunk.offset * chunk.type.byte_width,
-            )
-            np.subtract(raw, np.array(base).astype(raw.dtype), own, casting="unsafe")
+        raw = _raw(chunk)
+        np.subtract(raw, np.array(base).astype(raw.dtype), own, casting="unsafe")
         if chunk.null_count:
             own *= _bits(chunk.is_valid())
-    return (cells.itemsize * bool(len(cells)), base, step, has_blanks, len(words)), [words, cells]
+    return (cells.itemsize * bool(len(cells)), base, 0, has_blanks, len(words)), [words, cells]
+
+
+def _counts_up(values: Any) -> bool:
+    if values[-1].as_py() - values[0].as_py() != len(values) - 1:
+        return False
+    chunks = [*map(_raw, filter(len, values.chunks))]
+    return all((each[1:] > each[:-1]).all() for each in chunks) and all(
+        a[-1] < b[0] for a, b in pairwise(chunks)
+    )
+
+
+def filled(numbers: Any) -> Whole:
+    """Arrow's, with 0 for a blank."""
+    return np.asarray((numbers.fill_null(0) if numbers.null_count else numbers).to_numpy(), np.int64)
+
+
+def _raw(numbers: Any) -> NDArray[Any]:
+    """A blank has any value."""
+    width = numbers.type.byte_width
+    return np.frombuffer(numbers.buffers()[1], f"i{width}", len(numbers), numbers.offset * width)
 
 
 def _bits(flags: Any) -> NDArray[np.uint8]:
@@ -134,7 +154,7 @@ class Stretch:
     def whole(self, name: str, rows: Places | None = None) -> tuple[Whole, NDArray[Any] | None]:
         """The values of these rows, or of all, and their cells if 0 stands for a blank."""
         count = self.stop - self.start if rows is None else len(rows)
-        column = self.page.columns.get(name, Column(0, 0, has_blanks=True))
+        column = self.page.columns.get(name, _BLANK)
         cells = self.cells(name)
         cells = np.zeros(count, np.uint8) if not len(cells) else cells if rows is None else cells.take(rows)
         if column.words:
@@ -158,6 +178,13 @@ class Stretch:
         data = values.astype(f"i{kind.byte_width}", copy=False)
         return pa.Array.from_buffers(kind, len(values), [filled, pa.py_buffer(data)])
 
+    def count_days(self) -> Whole:
+        """Its days, and the rows of each."""
+        day, cells = self.page.columns.get("day", _BLANK), self.cells("day")
+        counts = np.bincount(cells) if len(cells) else np.array([self.stop - self.start])
+        held = np.flatnonzero(counts)
+        return np.array([np.where((held == 0) & day.has_blanks, NO_DAY, held + day.base), counts[held]])
+
     def _read(self, at: int, size: int) -> NDArray[np.uint8]:
         return self.page.sums.read(self.path, at, size, base=self.page.at)
 
@@ -170,33 +197,66 @@ def keys_of(path: Path, page: Page, first: int = 0, stop: int | None = None) -> 
     )[0]
 
 
-def pick(
-    stretch: Stretch, firsts: Whole, stops: Whole, earliest: Whole, latest: Whole, wanted: NDArray[np.bool_]
-) -> Places:
-    """The rows of each range whose codes are wanted, and whose days lie between that range's.
+class Excerpt(NamedTuple):
+    """The codes and days of some keys' rows in a stretch."""
 
-    It gives four arrays: the rows, the places of their ranges, their codes and their days.
-    """
-    codes, days = stretch.cells(CODE), stretch.cells("day")
-    day = stretch.page.columns.get("day", Column(0, 0, has_blanks=True))
-    lengths = stops - firsts
-    if native.kernels:
-        found = np.empty((4, lengths.sum()), np.int32)
-        cells = codes.view(np.uint8), days.view(np.uint8)
-        layout = np.array([stretch.stop - stretch.start, day.base, day.has_blanks], np.int64)
-        return found[
-            :, : native.kernels.pick_rows(firsts, stops, earliest, latest, *cells, wanted, layout, found)
-        ]
-    rows, owners = ranges(firsts, lengths), np.repeat(np.arange(len(firsts)), lengths)
-    codes, days = (each[rows] if len(each) else np.zeros_like(rows) for each in (codes, days))
-    days = np.where((days == 0) & day.has_blanks, NO_DAY, days.astype(np.int64) + day.base)
-    is_kept = wanted[codes] & (days >= earliest[owners]) & (days <= latest[owners])
-    return np.array([each[is_kept] for each in (rows, owners, codes, days)], np.int32)
+    stretch: Stretch
+    keys: Whole
+    starts: Whole
+    """Of each key's cells. The last is the end of all."""
+    origins: Whole
+    """Each key's first row in the stretch."""
+    codes: NDArray[Any]
+    days: NDArray[Any]
+
+    def only(self, own: Whole) -> "Excerpt":
+        """Of the keys at these places."""
+        firsts, lengths = self.starts[own], np.diff(self.starts)[own]
+        codes, days = (take_ranges(each, firsts, lengths) if len(each) else each for each in self[4:])
+        return Excerpt(
+            self.stretch, self.keys[own], np.append(0, lengths.cumsum()), self.origins[own], codes, days
+        )
+
+    def pick(self, own: Whole, wanted: NDArray[np.bool_], earliest: Whole, latest: Whole) -> Places:
+        """The rows of the keys at these places whose codes are wanted, and whose days lie between that key's.
+
+        It gives four arrays: the rows, their keys' places in `own`, their codes and their days. `wanted` must
+        be long enough for any code of two bytes.
+        """
+        day = self.stretch.page.columns.get("day", _BLANK)
+        firsts, stops, origins = self.starts[own], self.starts[own + 1], self.origins[own]
+        lengths = stops - firsts
+        if native.kernels:
+            found = np.empty((4, lengths.sum()), np.int32)
+            cells = self.codes.view(np.uint8), self.days.view(np.uint8)
+            layout = np.array([self.starts[-1], day.base, day.has_blanks], np.int64)
+            given = firsts, stops, origins, earliest, latest, *cells, wanted, layout
+            return found[:, : native.kernels.pick_rows(*given, found)]
+        at, owners = ranges(firsts, lengths), np.repeat(np.arange(len(own)), lengths)
+        codes, days = (each[at] if len(each) else np.zeros_like(at) for each in self[4:])
+        days = np.where((days == 0) & day.has_blanks, NO_DAY, days.astype(np.int64) + day.base)
+        is_kept = wanted[codes] & (days >= earliest[owners]) & (days <= latest[owners])
+        return np.array([each[is_kept] for each in (ranges(origins, lengths), owners, codes, days)], np.int32)
+
+
+def take_ranges(cells: NDArray[Any], firsts: Whole, lengths: Whole) -> NDArray[Any]:
+    if not native.kernels:
+        return cells[ranges(firsts, lengths)]
+    taken, width = np.empty(lengths.sum(), cells.dtype), cells.itemsize
+    native.kernels.take_ranges(cells.view(np.uint8), firsts * width, lengths * width, taken.view(np.uint8))
+    return taken
 
 
 def ranges(firsts: NDArray[Any], lengths: NDArray[Any]) -> Whole:
     """The numbers in those ranges, one after another."""
     return np.arange(lengths.sum()) + np.repeat(firsts - (lengths.cumsum() - lengths), lengths)
+
+
+def added_up(counted: Iterable[Whole]) -> tuple[Whole, Whole]:
+    """From pairs of values and their counts: each value that was counted, in rising order, and its total."""
+    values, counts = np.concatenate([np.zeros((2, 0), np.int64), *counted], axis=1)
+    each, places = np.unique(values[counts > 0], return_inverse=True)
+    return each, np.bincount(places, counts[counts > 0], len(each)).astype(np.int64)
 
 
 def is_among(ids: Whole, known: Whole) -> NDArray[np.bool_]:

@@ -122,6 +122,7 @@ def _find_exposed(engine: Engine, tables: Tables, design: Design) -> None:
     """Of several dates of death, the earliest ends all observation."""
     openers = in_sets(design, design.openers)
     engine.run(f"CREATE TEMP TABLE exposed AS SELECT DISTINCT person FROM matches WHERE {openers}")
+    tables.focus(engine.arrays("FROM exposed ORDER BY person")["person"])
     describe_people(engine, tables, EXPOSED)
     engine.run(
         f"""CREATE TEMP TABLE deaths AS SELECT person, min(day) AS day

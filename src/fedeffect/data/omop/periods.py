@@ -10,8 +10,8 @@ import numpy as np
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.outages import LEAST_DAYS
-from fedeffect.data.omop.pages import NO_DAY, Whole
-from fedeffect.data.omop.tables import Among, Picks, Tables
+from fedeffect.data.omop.pages import NO_DAY, added_up
+from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import merged
 
 _IS_OPEN = "coalesce(is_never(last_day), true)"
@@ -33,10 +33,11 @@ def observe(engine: Engine, tables: Tables, among: Among, dated: Iterable[cdm.Cd
 def _end_of_data(engine: Engine, tables: Tables, among: Among, dated: Iterable[cdm.CdmTable]) -> int:
     """The last date, but for a few that lie apart or come thinly, as mistakes and appointments do."""
     [people] = engine.arrays(f"FROM ({among.query}) GROUP BY ALL ORDER BY ALL").values()
-    events = (each for each in dated if each != cdm.DEATH)  # a registry of deaths may run further
-    days, records = count_days(
-        picks for each in events for picks in tables.picks(each, people, as_stored=True)
-    )
+    found = []
+    for table in (each for each in dated if each != cdm.DEATH):  # a registry of deaths may run further
+        for picks in tables.picks(table, people, as_stored=True):
+            found.append(np.array(np.unique(picks.days, return_counts=True), np.int64))
+    days, records = added_up(found)
     is_dated = (days != NO_DAY) & (days < tables.store.arrays("never").item())
     days, records = days[is_dated], records[is_dated]
     if not len(days):
@@ -48,18 +49,3 @@ def _end_of_data(engine: Engine, tables: Tables, among: Among, dated: Iterable[c
     last = sure + int(np.append(is_stray, True).argmax())
     excess = sums[sure + 1 : last + 2] - _THIN * recent[sure] / LEAST_DAYS * days[sure : last + 1]
     return int(days[sure + excess.argmax()])
-
-
-def count_days(picked: Iterable[Picks]) -> tuple[Whole, Whole]:
-    """Each day of those records, in rising order, and how many it has."""
-    found = [np.zeros((2, 0), np.int64)]
-    for picks in picked:
-        days = picks.days
-        if (first := int(days.min())) + len(days) > days.max():
-            counts = np.bincount(days - first)
-            found.append(np.array([first + np.flatnonzero(counts), counts[counts > 0]]))
-        else:
-            found.append(np.array(np.unique(days, return_counts=True)))
-    every, counts = np.concatenate(found, axis=1)
-    each, places = np.unique(every, return_inverse=True)
-    return each, np.bincount(places, counts, len(each)).astype(np.int64)

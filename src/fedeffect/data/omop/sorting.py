@@ -20,7 +20,7 @@ from fedeffect.data.omop.codings import Codings
 from fedeffect.data.omop.pages import CODE, Page, Stretch, Whole
 from fedeffect.support import checkpoints
 
-RUN_ROWS = 1 << 19
+RUN_ROWS = 1 << 20
 """Also those of a page. With fewer, calls cost more than cells do."""
 TEXT_ROWS = 1 << 14  # of a page with text, which is read whole
 FAN_IN = 128
@@ -51,8 +51,8 @@ class Writer:
         if not self.table.is_coded:
             return rows
         given = [name for name in ("concept", "source") if name in rows.column_names]
-        ids = [(each.fill_null(0) if each.null_count else each).to_numpy() for each in rows.select(given)]
-        codes = self.codings.codes(ids[0], ids[1] if ids[1:] else np.zeros(len(rows), np.int64))
+        ids = [pages.filled(each) for each in rows.select(given)]
+        codes = self.codings.codes(ids[0], ids[1] if ids[1:] else None)
         return rows.drop_columns(given).append_column(CODE, pa.array(codes))
 
     def write(self, batches: Iterable[Any], most_rows: float | None = None) -> Iterator[Page]:
@@ -72,7 +72,7 @@ class Writer:
 
     def _run(self, batches: list[Any]) -> Iterator[Page]:
         checkpoints.check()
-        rows, key = pa.concat_tables(batches, promote_options="default"), self.table.key
+        rows, key = pa.concat_tables(batches, promote_options="permissive"), self.table.key
         batches.clear()
         if not key or rows[key].null_count:
             keyless = rows.filter(rows[key].is_null()).drop_columns(key) if key else rows
@@ -81,7 +81,7 @@ class Writer:
             if not key or count == len(rows):
                 return
             rows = rows.filter(rows[key].is_valid())
-        keys, rows = rows[key].to_numpy(), rows.drop_columns(key)
+        keys, rows = pages.filled(rows[key]), rows.drop_columns(key)
         if (keys[1:] < keys[:-1]).any():
             order = _order(keys)
             keys, rows = keys.take(order), rows.combine_chunks().take(order)

@@ -90,8 +90,11 @@ def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -
     for table in filter(tables.has_rows, (cdm.EVENTS[domain] for domain in access.domains)):
         concepts, [places] = tables.meanings(table).concept, tables.store.arrays(f"{table.name}.places")
         is_seen = np.zeros(len(concepts), bool)
-        for picks in tables.picks(table, people, concepts != 0):
-            histories.add(picks.places.take(picks.owners), places.take(picks.meanings), 1)
+        for picks in tables.picks(table, people, concepts != 0, needs_days=False):
+            lengths = np.bincount(picks.owners, minlength=len(picks.places))
+            histories.add(
+                picks.places, lengths, (places << WINDOW_BITS | 1).astype(np.uint32).take(picks.meanings)
+            )
             is_seen[picks.meanings] = True
         seen.update(concepts[is_seen].tolist())
     concepts, batches = histories.spread(np.zeros(0, np.int64))

@@ -1,7 +1,8 @@
 """A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time."""
 
 from collections.abc import Collection, Iterable, Iterator
-from itertools import count
+from itertools import chain, count, islice
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,14 +14,15 @@ from fedeffect.data.omop import pages
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
-from fedeffect.data.omop.pages import EVER, Page, Places, Stretch, Whole
+from fedeffect.data.omop.pages import EVER, Excerpt, Page, Places, Stretch, Whole
 from fedeffect.data.omop.store import Store
 from fedeffect.support import checkpoints
 
-PICKED_ROWS = 1 << 20  # that are looked at together, if people are asked for many times each
+PICKED_ROWS = 1 << 21  # that are looked at together, if people are asked for many times each
 KEYLESS = range(0)
 """In place of keys, it asks for the rows that have none."""
 _COPIED_ROWS = 1 << 18
+_FOCUS_PART = 4  # of the engine's memory
 _names = count()
 
 Flags = NDArray[np.bool_]
@@ -74,6 +76,8 @@ class Tables:
         self.store = store
         self._engine = engine
         self._part = part
+        self._excerpts: dict[tuple[Path, int], Excerpt] = {}
+        self.focus(np.zeros(0, np.int64))
 
     def has(self, table: CdmTable, field: str | None = None) -> bool:
         is_there = table.name in self.store.index.tables
@@ -107,13 +111,19 @@ class Tables:
         stored, source = self.store.arrays(f"{table.name}.codings")
         return Meanings(np.arange(len(stored)), stored, source, stored, np.zeros_like(stored))
 
+    def focus(self, people: Whole) -> None:
+        """These people's codes and days will be kept in memory once read, as far as there is room."""
+        self._focus, self._excerpts, self._room = people, {}, self._engine.memory_bytes // _FOCUS_PART
+
     def picks(
         self,
         table: CdmTable,
         keys: Whole | range | None = None,
         wanted: Flags | None = None,
         days: tuple[Whole, Whole] | None = None,
+        *,
         as_stored: bool = False,
+        needs_days: bool = True,
     ) -> Iterator[Picks]:
         """The rows of those keys, once for each of their `wanted` meanings.
 
@@ -121,50 +131,63 @@ class Tables:
         """
         codes = self.meanings(table, as_stored).code
         wanted = np.ones(len(codes), bool) if wanted is None else wanted
-        firsts = np.append(pages.run_starts(codes), len(codes))
-        by_code = np.logical_or.reduceat(wanted, firsts[:-1])
-        for page in self.pages(table) if by_code.any() else ():
-            for picks in self._of_page(table, page, keys, by_code, days):
-                if len(by_code) < len(codes):
-                    own = firsts[picks.meanings]
-                    counts = firsts[picks.meanings + 1] - own
-                    meanings = pages.ranges(own, counts).astype(np.int32)
-                    is_wanted = wanted[meanings]
-                    picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
-                    picks = picks._replace(meanings=meanings[is_wanted])
-                if len(picks.rows):
-                    yield picks
-
-    def _of_page(
-        self,
-        table: CdmTable,
-        page: Page,
-        asked: Whole | range | None,
-        wanted: Flags,
-        days: tuple[Whole, Whole] | None,
-    ) -> Iterator[Picks]:
+        firsts = np.arange(len(codes) + 1)
+        by_code = np.zeros(max(len(codes), 1 << 16), bool)
+        if has_several := codes[-1] < len(codes) - 1:
+            firsts = np.append(pages.run_starts(codes), len(codes))
+        by_code[codes[wanted]] = True
         path = self.store.folder / table.name
-        if asked is KEYLESS and not page.span:
-            asked = None
-        elif asked is not None and not (page.span and _meets(asked, *page.span)):
-            return
-        keys, starts = pages.keys_of(path, page)
-        if isinstance(asked, np.ndarray):
-            places = np.arange(np.searchsorted(asked, keys[0]), np.searchsorted(asked, keys[-1], "right"))
-            own = np.searchsorted(keys, asked[places])
-            is_held = keys[own] == asked[places]
-            places, own = places[is_held], own[is_held]
-        else:
-            is_held = keys == keys if asked is None else (keys >= asked.start) & (keys < asked.stop)
-            places = own = np.flatnonzero(is_held)
-        firsts, stops = starts[own], starts[own + 1]
-        for piece in pages.pieces_of(np.append(0, (stops - firsts).cumsum()), PICKED_ROWS):
+        is_focused = (
+            table.is_coded and isinstance(keys, np.ndarray) and pages.is_among(keys, self._focus).all()
+        )
+
+        def of_page(page: Page) -> Iterator[Picks]:
+            if is_focused:
+                excerpt = self._focused(path, page)
+            else:
+                excerpt = _excerpt(path, page, keys if page.span else None, needs_days)
+            places = own = np.arange(len(excerpt.keys))
+            if isinstance(keys, np.ndarray):
+                places, own = _matched(keys, excerpt.keys)
+            sizes = np.append(0, np.diff(excerpt.starts)[own].cumsum())
+            for piece in pages.pieces_of(sizes, PICKED_ROWS):
+                at = places[piece]
+                ends = (
+                    (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
+                )
+                found = excerpt.pick(own[piece], by_code, *ends)
+                yield Picks(excerpt.stretch, excerpt.keys[own[piece]] if page.span else None, at, *found)
+
+        def begun(page: Page) -> Iterator[Picks]:
+            rest = of_page(page)
+            return chain([*islice(rest, 1)], rest)
+
+        read = [page for page in self.pages(table) if _meets(keys, page)] if wanted.any() else []
+        for picks in chain.from_iterable(self._engine.ahead(begun, read)):
             checkpoints.check()
-            at, start = places[piece], int(firsts[piece][0])
-            stretch = Stretch(path, page, start, int(stops[piece][-1]))
-            ends = (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
-            found = pages.pick(stretch, firsts[piece] - start, stops[piece] - start, ends[0], ends[1], wanted)
-            yield Picks(stretch, keys[own[piece]] if page.span else None, at, *found)
+            if has_several:
+                own = firsts[picks.meanings]
+                counts = firsts[picks.meanings + 1] - own
+                meanings = pages.ranges(own, counts).astype(np.int32)
+                is_wanted = wanted[meanings]
+                picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
+                picks = picks._replace(meanings=meanings[is_wanted])
+            if len(picks.rows):
+                yield picks
+
+    def _focused(self, path: Path, page: Page) -> Excerpt:
+        if (excerpt := self._excerpts.get((path, page.at))) is None:
+            excerpt = _excerpt(path, page, self._focus, True)
+            if self._room > 0:
+                excerpt = self._excerpts[path, page.at] = excerpt.only(_matched(self._focus, excerpt.keys)[1])
+                self._room -= sum(each.nbytes for each in excerpt[1:])
+        return excerpt
+
+    def days(self, table: CdmTable) -> range:
+        """From the first of its records to the last."""
+        [days, _] = self.store.arrays(f"{table.name}.days")
+        days = days[days != pages.NO_DAY]
+        return range(days[0], days[-1] + 1) if len(days) else range(0)
 
     def read(
         self,
@@ -204,7 +227,9 @@ class Tables:
             return picks.values(name, kinds[name])
 
         def batches() -> Iterator[Any]:
-            for picks in self.picks(table, keys, wanted, as_stored=as_stored):
+            for picks in self.picks(
+                table, keys, wanted, as_stored=as_stored, needs_days="day" in schema.names
+            ):
                 for name, own in ids.items():
                     is_among = pc.is_in(picks.values(name, kinds[name]), pa.array(own))
                     picks = picks.only(is_among.to_numpy(zero_copy_only=False))
@@ -231,7 +256,38 @@ class Tables:
         return found[pages.run_starts(found)]
 
 
-def _meets(keys: Whole | range, first: int, last: int) -> bool:
+def _meets(keys: Whole | range | None, page: Page) -> bool:
+    if keys is None or page.span is None:
+        return keys is None or keys is KEYLESS
+    first, last = page.span
     if isinstance(keys, range):
         return max(keys.start, first) < min(keys.stop, last + 1)
-    return bool(np.searchsorted(keys, first) < np.searchsorted(keys, last, "right"))
+    return bool(keys.searchsorted(first) < keys.searchsorted(last, "right"))
+
+
+def _excerpt(path: Path, page: Page, asked: Whole | range | None, needs_days: bool) -> Excerpt:
+    """From the first key that was asked for to the last."""
+    keys, starts = pages.keys_of(path, page)
+    if isinstance(asked, np.ndarray):
+        own = _matched(asked, keys)[1]
+        first, stop = (own[0], own[-1] + 1) if len(own) else (0, 0)
+    else:
+        first, stop = (
+            (keys.searchsorted(asked[0]), keys.searchsorted(asked[-1], "right")) if asked else (0, len(keys))
+        )
+    stretch, starts = (
+        Stretch(path, page, int(starts[first]), int(starts[stop])),
+        starts[first : stop + 1] - starts[first],
+    )
+    cells = stretch.cells(pages.CODE), stretch.cells("day" if needs_days else "")
+    return Excerpt(stretch, keys[first:stop], starts, starts, *cells)
+
+
+def _matched(asked: Whole, keys: Whole) -> tuple[Whole, Whole]:
+    """The places of the keys that both have, in each."""
+    if not len(keys):
+        return keys, keys
+    places = np.arange(asked.searchsorted(keys[0]), asked.searchsorted(keys[-1], "right"))
+    own = keys.searchsorted(asked[places])
+    is_held = keys[own] == asked[places]
+    return places[is_held], own[is_held]

@@ -4,8 +4,8 @@ It leaves the table `firsts (person, day)`, with each patient's earliest record.
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,8 +16,9 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.pages import EVER, run_starts
 from fedeffect.data.omop.standard import calendar_of
-from fedeffect.data.omop.tables import Tables
+from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.data.omop.vocabulary import Resolved
+from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.events import DOMAINS
 
@@ -39,26 +40,47 @@ def look_over(engine: Engine, tables: Tables, design: Design, resolved: Resolved
     ).values()
     [unplaced] = engine.arrays("SELECT 0::BIGINT UNION FROM unplaced").values()
     calendar, firsts, counts = calendar_of(tables, resolved.filled), np.full(len(people), EVER), list[Count]()
-    for domain in resolved.domains_of(resolved.members):
+    for domain in (each for each in resolved.domains_of(resolved.members) if each in resolved.filled):
         table = cdm.EVENTS[domain]
-        is_unmapped, found = np.isin(tables.meanings(table).concept, unplaced), Counter[int]()
-        for picks in tables.picks(table, people):
-            picks = picks.only(~calendar.is_undated(picks.days))
-            owners, starts = picks.places.take(picks.owners), run_starts(picks.owners)
-            np.minimum.at(firsts, owners[starts], np.minimum.reduceat(picks.days, starts).astype(np.int64))
-            picks = picks.only((picks.days > day0.take(owners)) & (picks.days <= last_day.take(owners)))
-            periods = np.sign(picks.days) * (abs(picks.days) // _PERIOD_DAYS)
-            cells = np.unique(2 * periods + is_unmapped.take(picks.meanings), return_counts=True)
-            found.update(dict(zip(*(each.tolist() for each in cells), strict=True)))
-        by_period = [
-            (at, found[2 * at] + found[2 * at + 1], found[2 * at + 1])
-            for at in sorted({cell >> 1 for cell in found})
-        ]
-        counts += _unmapped(engine, design, resolved, DOMAINS.index(domain), np.reshape(by_period, (-1, 3)).T)
+        is_unmapped, span = np.isin(tables.meanings(table).concept, unplaced), tables.days(table)
+        days = np.arange(span.start, span.stop)
+        is_dated, by_day = ~calendar.is_undated(days), np.zeros((2, len(days)), np.int64)
+        for picks in tables.picks(
+            table, people, days=(np.full(len(people), span.start), np.full(len(people), EVER))
+        ):
+            own = firsts[picks.places]
+            _count_at_risk(
+                picks,
+                is_unmapped,
+                is_dated,
+                days[:1],
+                day0[picks.places],
+                last_day[picks.places],
+                own,
+                by_day,
+            )
+            firsts[picks.places] = own
+        days, by_day = days[by_day.any(0)], by_day[:, by_day.any(0)]
+        periods = np.sign(days) * (abs(days) // _PERIOD_DAYS)
+        mapped, unmapped = np.add.reduceat(by_day, starts := run_starts(periods), 1)
+        by_period = np.array([periods[starts], mapped + unmapped, unmapped])
+        counts += _unmapped(engine, design, resolved, DOMAINS.index(domain), by_period)
     seen = run_starts(people)
     seen = seen[firsts[seen] < EVER]
     engine.put("firsts", {"person": people[seen], "day": firsts[seen]})
     return counts
+
+
+def _count_at_risk(picks: Picks, *given: NDArray[Any]) -> None:
+    """Lowers the owners' `firsts`, and counts the mapped and unmapped records of each day from `base`."""
+    if native.kernels:
+        native.kernels.count_at_risk(*native.dense(picks.owners, picks.meanings, picks.days), *given)
+        return
+    is_unmapped, is_dated, base, day0, last_day, firsts, by_day = given
+    picks = picks.only(is_dated[picks.days - base])
+    np.minimum.at(firsts, picks.owners, picks.days)
+    is_at_risk = (picks.days > day0[picks.owners]) & (picks.days <= last_day[picks.owners])
+    np.add.at(by_day, (is_unmapped[picks.meanings].astype(int), picks.days - base), is_at_risk)
 
 
 def _unmapped(

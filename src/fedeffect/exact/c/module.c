@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 22, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 23, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, under which the GIL is kept; 512 KiB was slower, in journal/native-kernels.md */
 };
@@ -396,9 +396,9 @@ FUNCTION(encode, "dk3 dn hn!") {
     return DONE;
 }
 
-#include "events.h"
 #include "programs.h"
 #include "sparse.h"
+#include "events.h"
 
 static const Kernels *path_named(const char *name) {
 #ifdef __x86_64__
@@ -422,7 +422,8 @@ static PyObject *py_use(PyObject *module, PyObject *arguments) {
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 
 static PyMethodDef methods[] = {
-    METHOD(pick_rows), METHOD(number_pairs),
+    METHOD(pick_rows), METHOD(number_pairs), METHOD(take_ranges), METHOD(tally_sets),
+    METHOD(count_witnessed), METHOD(count_at_risk), METHOD(count_in_windows),
     METHOD(flag_row_sums), METHOD(flag_column_sums), METHOD(moved_flags), METHOD(history_flags), METHOD(with_ancestors),
     METHOD(short_flag_row_sums), METHOD(short_flag_column_sums), METHOD(evaluate), METHOD(weighed_grams),
     METHOD(use),       METHOD(features), METHOD(predict_codes), METHOD(predict),    METHOD(accumulate),
