@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.data.omop import census, compiler, files, loader, sorting, tables
+from fedeffect.data.omop import census, compiler, files, loader, outages, sorting, tables
 from fedeffect.data.omop.cdm import CONCEPT, EVENTS
 from fedeffect.data.omop.codings import Codings
 from fedeffect.data.omop.manifest import Access, Allowance
@@ -24,6 +24,7 @@ from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from fedeffect.support.checked import Damaged
 from tests.omop import records as cdm
+from tests.omop import spoilt, test_accounts
 from tests.omop.test_against_plain import random_database, random_study
 from tests.site.loading import homes
 
@@ -177,6 +178,29 @@ def test_a_cohort_depends_on_no_order_of_rows_nor_size_of_pages(tmp_path, reques
     assert cdm.compiled(database, tmp_path, document).version == expected
     monkeypatch.setattr(native, "kernels", None)
     assert cdm.compiled(database, tmp_path, document).version == expected
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_kernels_count_spoilt_records_as_numpy_does(tmp_path, monkeypatch, seed):
+    counted = []
+
+    def noting(work):
+        def noted(*arguments):
+            found = [*work(*arguments)]
+            counted.append(repr([np.asarray(each).tolist() if work is count else each for each in found]))
+            return found
+
+        return noted
+
+    count = outages._count
+    monkeypatch.setattr(outages, "_count", noting(count))
+    monkeypatch.setattr(census, "_counted", noting(census._counted))
+    ways = [(ways[seed % len(ways)], 0.02) for ways in spoilt.DOUBTED.values()]
+    ways.append((spoilt.DOUBTED["unmapped periods|unmapped records|outage"][0], 0.3))
+    version, by_kernels = test_accounts.compiled(tmp_path, *ways).version, [*counted]
+    monkeypatch.setattr(native, "kernels", None)
+    assert test_accounts.compiled(tmp_path, *ways).version == version
+    assert counted == by_kernels * 2 and len(by_kernels) > 4
 
 
 def test_no_damaged_byte_reaches_a_cohort(tmp_path):
