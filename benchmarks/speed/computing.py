@@ -24,6 +24,7 @@ from benchmarks.accuracy.product import memory_table
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.coordinator.compute import jobs
+from fedeffect.coordinator.compute.interface import Extent
 from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.disclosure.sealing.batches import partition
 from fedeffect.disclosure.sealing.envelopes import Addressee, Scope, address_sections, new_key
@@ -107,8 +108,9 @@ class Replay:
         asked = Message.decode(request)
         with self._timing("Sites: noise and masks"):
             summaries = {site: outgoing(asked, site, draft, LIMITS).summary for site, draft in drafts.items()}
-        paths = {site: self._stored(summary.encode()) for site, summary in summaries.items()}
-        self.bytes["Summaries"] += sum(path.stat().st_size for path in paths.values())
+        files = {site: self._stored(summary.encode()) for site, summary in summaries.items()}
+        paths = {site: Extent(path, path.name) for site, path in files.items()}
+        self.bytes["Summaries"] += sum(path.stat().st_size for path in files.values())
         request = self._stored(request)
         opening = self._stored(self._open(asked, request, summaries, paths)) if has_sums(asked) else None
         if not round.final:

@@ -93,7 +93,7 @@ class SealedCompute(ToyCompute):
         return json.loads(content) if content.startswith(b"{") else Message.decode(content).meta
 
     async def _messages(self, summaries):
-        return {site: Message.decode(await self._ledger.read_file(d)) for site, d in summaries.items()}
+        return {site: Message.decode(await self._content(d)) for site, d in summaries.items()}
 
     async def _totals(self, summaries, opening):
         opened = Message.decode(await self._ledger.read_file(opening)) if opening else None

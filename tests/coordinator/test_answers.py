@@ -28,6 +28,25 @@ async def open_round(net, **study):
     return site, task, summary_of("s1", task.request, 1000)
 
 
+async def open_score(net):
+    """The same, in the study's Score round."""
+    await net.start(THREE)
+    study = await net.analyst.submit("k")
+    await net.analyst.until(study, lambda status: status.progress.step == "fit")
+    for name in ("s1", "s2"):
+        net.sites[name].stop()
+    site, other = net.sites["s1"], net.sites["s2"]
+    while True:
+        await asyncio.sleep(1)
+        for each in (other, site):
+            for task in (await each.work()).tasks:
+                if not task.final:
+                    await each.send(task, each.summary(task))
+                elif each is site:
+                    await asyncio.sleep(1)
+                    return site, task, site.summary(task)
+
+
 async def status_of(call):
     with pytest.raises(Denied) as denied:
         await call
@@ -72,15 +91,13 @@ def test_of_two_answers_sent_at_once_one_is_accepted_and_it_is_the_one_counted(s
 
 
 @pytest.mark.parametrize("replicas", [1, 3])
-def test_an_accepted_summary_is_not_replaced_after_a_power_cut(simulated, replicas):
+def test_an_accepted_score_summary_is_not_replaced_after_a_power_cut(simulated, replicas):
     @simulated(replicas=replicas)
     async def _(net):
-        site, task, summary = await open_round(net)
+        site, task, summary = await open_score(net)
         assert (await site.send(task, summary)).outcome == "accepted"
         for machine in net.world.machines.values():
             machine.crash(power_loss=True)
-        for notebook in net.notebooks.values():
-            notebook.entries = [entry for entry in notebook.entries if entry.is_claim]
         net.world.boot_all()
         assert await status_of(site.send(task, summary_of("s1", task.request, 999))) == 409
         assert (await site.send(task, summary)).outcome == "duplicate"
@@ -89,10 +106,10 @@ def test_an_accepted_summary_is_not_replaced_after_a_power_cut(simulated, replic
         )
 
 
-def test_an_accepted_summary_outlives_a_restart_of_every_coordinator(simulated):
+def test_an_accepted_score_summary_outlives_a_restart_of_every_coordinator(simulated):
     @simulated
     async def _(net):
-        site, task, summary = await open_round(net)
+        site, task, summary = await open_score(net)
         await site.send(task, summary)
         for machine in net.world.machines.values():
             machine.crash()
@@ -103,14 +120,15 @@ def test_an_accepted_summary_outlives_a_restart_of_every_coordinator(simulated):
         )
 
 
-def test_a_summary_whose_file_is_lost_everywhere_is_asked_for_again(simulated):
+@pytest.mark.parametrize("opened", [open_round, open_score])
+def test_a_summary_whose_file_is_lost_everywhere_is_asked_for_again(simulated, opened):
     @simulated
     async def _(net):
-        site, task, summary = await open_round(net)
+        site, task, summary = await opened(net)
         await site.send(task, summary)
         await asyncio.sleep(1)
         for machine in net.world.machines.values():
-            del machine.files[sha256(summary)]
+            machine.files.pop(sha256(summary), None)
         net.sites["s2"].start()
         await net.analyst.until(task.study, lambda status: status.waiting_for == ("s1",))
         site.start()
@@ -148,7 +166,7 @@ def test_an_answer_to_another_request_is_not_counted(simulated):
         remembered = AnswerEntry(RoundKey(task.study, task.round, "0" * 64), "s1", Answer(sha256(summary)))
         for machine in net.world.machines.values():
             machine.crash()
-            net.notebooks[machine.name].add(remembered)
+            net.notebooks[machine.name].entries.append(remembered)
         net.world.boot_all()
         assert (await site.send(task, summary_of("s1", task.request, 5))).outcome == "accepted"
 

@@ -31,7 +31,7 @@ class SomeSeal(SealedCompute):
         sealed = {
             site: digest
             for site, digest in summaries.items()
-            if not (await self._ledger.read_file(digest)).startswith(b"{")
+            if not (await self._content(digest)).startswith(b"{")
         }
         return await super()._messages(sealed)
 

@@ -10,19 +10,20 @@ from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
 from fedeffect.local.ports import LOOPBACK, Ports
+from tests.coordinator.state.test_answer_log import ENTRIES
 
 
-async def test_a_peers_claim_can_be_logged_for_as_long_as_the_ledger_is_open(tmp_path, monkeypatch):
-    logs, written, opening, making = [], [], ledger.open_ledger, node.BackgroundAnswerLog
+async def test_a_peers_segment_can_be_logged_for_as_long_as_the_ledger_is_open(tmp_path, monkeypatch):
+    logs, written, opening, making = [], [], ledger.open_ledger, node.FileAnswerLog
 
     @asynccontextmanager
     async def open_ledger(*arguments, **options):
         async with opening(*arguments, **options) as store:
             yield store
-            written.append(await logs[0].secure([]))
+            written.append(await logs[0].secure(ENTRIES))
 
     monkeypatch.setattr(ledger, "open_ledger", open_ledger)
-    monkeypatch.setattr(node, "BackgroundAnswerLog", lambda folder: logs.append(making(folder)) or logs[0])
+    monkeypatch.setattr(node, "FileAnswerLog", lambda folder: logs.append(making(folder)) or logs[0])
     with Ports() as ports:
         me = Replica("c", LOOPBACK, ports.claim(0))
         authority = Authority.create(tmp_path / "authority", Network("test", (me,)))

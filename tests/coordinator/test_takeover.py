@@ -6,6 +6,7 @@ import json
 import pytest
 
 from fedeffect.coordinator.state import records
+from tests.coordinator.test_answers import open_score
 from tests.coordinator.toy import summary_of
 from tests.simulation.loop import now
 
@@ -62,6 +63,26 @@ def test_an_answer_is_not_asked_for_again_if_its_coordinator_fails_as_it_accepts
         fault(net.world.machines[site.reaches.pop(0)])
         await asyncio.sleep(1.5)
         assert tasks[0].round not in {task.round for task in (await site.work()).tasks}
+
+
+@pytest.mark.parametrize("fault", [crash, pause])
+@pytest.mark.parametrize("home", "abc")
+def test_a_score_answer_is_not_asked_for_again_if_its_coordinator_fails_as_it_accepts_it(
+    simulated, fault, home
+):
+    @simulated
+    async def _(net):
+        site, task, summary = await open_score(net)
+        site.reaches.sort(key=home.__ne__)
+        await site.send(task, summary)
+        fault(net.world.machines[site.reaches.pop(0)])
+        await asyncio.sleep(1.5)
+        assert task.round not in {task.round for task in (await site.work()).tasks}
+        net.sites["s2"].start()
+        assert (
+            "s1"
+            in (await net.analyst.until(task.study) and await net.analyst.result(task.study))["summaries"]
+        )
 
 
 @pytest.mark.parametrize("fault", [fill, stall])

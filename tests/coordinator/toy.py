@@ -15,6 +15,7 @@ from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.settings import Settings
+from fedeffect.coordinator.state import packs
 from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.exact.message import canonical_json
 from fedeffect.ledger import MissingFile, Unavailable
@@ -47,9 +48,15 @@ class ToyCompute:
 
     parsed = staticmethod(json.loads)
 
+    async def _content(self, summary):
+        if part := packs.located.get({}).get(summary):
+            return (await packs.read_slices(self._ledger, {summary: part}))[summary]
+        return summary if isinstance(summary, bytes) else await self._ledger.read_file(summary)
+
     async def _read(self, summaries):
         await asyncio.sleep(self.took_s)
-        return {site: self.parsed(await self._ledger.read_file(d)) for site, d in summaries.items()}
+        await packs.extents(self._ledger, summaries, packs.located.get({}))
+        return {site: self.parsed(await self._content(d)) for site, d in summaries.items()}
 
     async def aside(self, analyst, work):
         return work()
@@ -88,7 +95,7 @@ class ToyCompute:
 
     async def inspect(self, round, site, summary):
         try:
-            return self.parsed(await self._ledger.read_file(summary))["rows"]
+            return self.parsed(await self._content(summary))["rows"]
         except (ValueError, KeyError) as error:
             raise BadSummary("it is not a toy summary") from error
 
@@ -99,9 +106,6 @@ class ListAnswerLog:
 
     def read(self):
         return list(self.entries)
-
-    def add(self, entry):
-        self.entries.append(entry)
 
     async def secure(self, entries):
         self.entries += entries

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedeffect import coordinator
-from fedeffect.coordinator.cluster.gossip import Gossip
+from fedeffect.coordinator.cluster.segments import Segments
 from fedeffect.ledger.replica import Replica
 
 
@@ -46,5 +46,5 @@ def rig(owner, method, trigger, describe):
 if __name__ == "__main__":
     trigger, home = map(Path, sys.argv[1:])
     rig(Replica, "create", trigger, lambda key, value, *_: f"{key} {value.decode()}")
-    rig(Gossip, "agree", trigger, lambda entry: "answer")
+    rig(Segments, "add", trigger, lambda *_: "answer")
     coordinator.serve(home)

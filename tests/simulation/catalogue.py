@@ -1,5 +1,9 @@
 """The scenarios, and the share of the schedules that each gets."""
 
+from unittest.mock import patch
+
+from fedeffect.coordinator.cluster import segments
+from fedeffect.coordinator.state import packs
 from tests.simulation import (
     ballot_scenario,
     decision_scenario,
@@ -44,5 +48,12 @@ def scenario_for(seed):
 
 
 def run_schedule(name, seed):
+    """With an odd seed, a few toy summaries are treated as a crowd's large ones are."""
     scenario, sizes = SCENARIOS[name]
-    return simulate(scenario, seed, sizes=sizes)
+    if seed % 2 == 0:
+        return simulate(scenario, seed, sizes=sizes)
+    with (
+        patch.multiple(segments, SMALL_BYTES=0, LINGER_S_A_SITE=0.02),
+        patch.object(packs, "LEAST_KEPT_BYTES", 1),
+    ):
+        return simulate(scenario, seed, sizes=sizes)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.cluster.seats import Seats
+from fedeffect.coordinator.cluster.segments import Segments
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.settings import Settings
@@ -25,6 +26,7 @@ class Components:
     ledger: Ledger
     ledger_cache: LedgerCache
     answer_store: AnswerStore
+    segments: Segments
     presence: Presence
     gossip: Gossip
     seats: Seats

@@ -30,7 +30,7 @@ from fedeffect.coordinator.compute.workers import Workers
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.results import Results
 from fedeffect.coordinator.settings import Settings, read_settings
-from fedeffect.coordinator.state.answer_log import BackgroundAnswerLog
+from fedeffect.coordinator.state.answer_log import FileAnswerLog
 from fedeffect.coordinator.web.acceptor import ConnectionAcceptor
 from fedeffect.coordinator.web.authorisation import Authoriser
 from fedeffect.coordinator.web.call import SILENCE_S
@@ -106,9 +106,9 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
     async with AsyncExitStack() as stack:
         config = ledger_config(home, settings)
         is_held = len(config.wanted) == 1 and not is_disposable(home.path)
-        outlasting = stack.enter_context(ExitStack())  # peers' claims arrive until the ledger has closed
+        outlasting = stack.enter_context(ExitStack())  # peers' segments arrive until the ledger has closed
         store = await stack.enter_async_context(ledger.open_ledger(config, held=is_held))
-        answer_log = outlasting.enter_context(closing(BackgroundAnswerLog(home.data / "answers")))
+        answer_log = outlasting.enter_context(closing(FileAnswerLog(home.data / "answers")))
         coordinator, record, book, renewer = await _start(stack, home, me, settings, store, answer_log)
         log.info("started", extra={"port": me.port, "replicas": len(coordinator.gossip.others) + 1})
         async with asyncio.TaskGroup() as group:
@@ -145,7 +145,7 @@ async def _start(
     me: Replica,
     settings: Settings,
     store: ledger.LedgerNode,
-    answer_log: BackgroundAnswerLog,
+    answer_log: FileAnswerLog,
 ) -> tuple[Coordinator, HomeRecord, AddressBook, Renewer]:
     statistics = ProcessPool(settings.workers or min(max(len(os.sched_getaffinity(0)) - 1, 1), MAX_WORKERS))
     documents = ProcessPool(1)

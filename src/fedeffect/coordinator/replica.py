@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
 from itertools import islice
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper, KeptDecisions
@@ -11,6 +10,7 @@ from fedeffect.coordinator.cluster.health import HealthMonitor
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.cluster.seats import KeptSeat, KeyPair, Seats
+from fedeffect.coordinator.cluster.segments import Segments
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.driver import Driver
@@ -27,9 +27,8 @@ from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerLog, AnswerStore
 from fedeffect.coordinator.state.late_study import LateStudy
 from fedeffect.coordinator.state.ledger_cache import LedgerCache, OpenStudy
-from fedeffect.coordinator.state.packs import unpack
 from fedeffect.coordinator.waiting import now
-from fedeffect.ledger import Ledger, MissingFile, Unavailable
+from fedeffect.ledger import Ledger
 from fedeffect.ledger.shortages import despite_shortages
 
 FIRST_WITNESSES = 16
@@ -61,12 +60,13 @@ class Coordinator:
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         seats = Seats(ledger, key_pair, kept_seat)
         opener = Opener(ledger, compute, answer_store, seats, ledger_cache.roster)
-        stages = Stages(ledger, compute, opener, ledger_cache.roster)
+        stages = Stages(ledger, compute, opener, ledger_cache.roster, answer_store)
         self.components = Components(
             settings,
             ledger,
             ledger_cache,
             answer_store,
+            Segments(ledger, ledger_cache, answer_store, self.gossip),
             presence,
             self.gossip,
             seats,
@@ -88,9 +88,6 @@ class Coordinator:
 
     async def run(self) -> None:
         """Until cancelled."""
-        for each in self.components.answer_store.packs():  # a power cut may have taken the loose summaries
-            with suppress(Unavailable, MissingFile):
-                await unpack(self.components.ledger, [each])
         async with asyncio.TaskGroup() as group:
             group.create_task(self.components.ledger_cache.follow())
             group.create_task(despite_shortages(self.restores.run))

@@ -1,8 +1,12 @@
+import json
 from contextlib import closing
 
-from fedeffect.coordinator.state.answer_log import BackgroundAnswerLog, FileAnswerLog
+import pytest
+
+from fedeffect.coordinator.state.answer_log import FileAnswerLog
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer
+from fedeffect.exact.message import sha256
 from fedeffect.wire.site_api import Refusal
 
 ROUND = RoundKey("study", 2, "ab" * 32)
@@ -13,22 +17,27 @@ ENTRIES = [
 ]
 
 
-def written(folder):
-    answer_log = FileAnswerLog(folder)
-    for entry in ENTRIES:
-        answer_log.add(entry)
-    return answer_log, *folder.iterdir()
+@pytest.fixture
+def answer_log(tmp_path):
+    with closing(FileAnswerLog(tmp_path / "answers")) as opened:
+        yield opened
 
 
-def test_entries_come_back_until_their_round_is_dropped(tmp_path):
-    answer_log, _ = written(tmp_path)
-    assert list(FileAnswerLog(tmp_path).read()) == ENTRIES
+@pytest.fixture
+async def path(answer_log, tmp_path):
+    await answer_log.secure(ENTRIES)
+    (written,) = (tmp_path / "answers").iterdir()
+    return written
+
+
+async def test_entries_come_back_until_their_round_is_dropped(answer_log, path):
+    with closing(FileAnswerLog(path.parent)) as again:
+        assert list(again.read()) == ENTRIES
     answer_log.drop(ROUND)
-    assert list(answer_log.read()) == []
+    assert await answer_log.shelved(ROUND) == list(answer_log.read()) == []
 
 
-def test_damage_can_lose_an_entry_but_never_change_one(tmp_path):
-    answer_log, path = written(tmp_path)
+def test_damage_can_lose_an_entry_but_never_change_one(answer_log, path):
     sound = path.read_bytes()
     for at in range(len(sound)):
         path.write_bytes(sound[:at] + bytes([sound[at] ^ 2]) + sound[at + 1 :])
@@ -36,28 +45,31 @@ def test_damage_can_lose_an_entry_but_never_change_one(tmp_path):
         assert read and all(entry in ENTRIES for entry in read)
 
 
-def test_an_entry_after_a_torn_line_is_kept(tmp_path):
-    answer_log, path = written(tmp_path)
+async def test_an_entry_after_a_torn_line_is_kept(answer_log, path):
     path.write_bytes(path.read_bytes()[:-5])
-    answer_log.add(ENTRIES[2])
+    await answer_log.secure(ENTRIES[2:])
     assert list(answer_log.read()) == ENTRIES
 
 
-async def test_a_claim_is_synced_even_if_its_folder_was_deleted(tmp_path, monkeypatch):
+def test_the_last_releases_entries_go_with_their_envelopes(answer_log, path):
+    entry = json.dumps([ROUND, "hospital_01", {"summary": "cd" * 32}, 0, 0.0, True, None, True, []]).encode()
+    path.write_bytes(sha256(entry).encode() + b" " + entry)
+    assert list(answer_log.read()) == [] and not path.exists()
+
+
+async def test_an_entry_is_synced_even_if_its_folder_was_deleted(answer_log, tmp_path, monkeypatch):
     synced = []
     monkeypatch.setattr("fedeffect.coordinator.state.answer_log.sync_path", synced.append)
-    with closing(BackgroundAnswerLog(folder := tmp_path / "answers")) as answer_log:
-        folder.rmdir()
-        await answer_log.secure(ENTRIES[:1])
-        assert synced == [tmp_path, *folder.iterdir(), folder]
-        assert list(answer_log.read()) == ENTRIES[:1]
+    (folder := tmp_path / "answers").rmdir()
+    await answer_log.secure(ENTRIES[:1])
+    assert synced == [tmp_path, *folder.iterdir(), folder]
+    assert list(answer_log.read()) == ENTRIES[:1]
 
 
-async def test_shelved_entries_are_read_only_on_request_and_go_with_their_study(tmp_path):
-    answer_log = FileAnswerLog(tmp_path)
+async def test_shelved_entries_are_read_only_on_request_and_go_with_their_study(answer_log):
     for entry in ENTRIES:
         answer_log.shelve(ROUND)
-        answer_log.add(entry)
+        await answer_log.secure([entry])
     assert list(answer_log.read()) == ENTRIES[-1:]
     assert await answer_log.shelved(ROUND) == ENTRIES
     assert await answer_log.shelved_studies() == [ROUND.study]

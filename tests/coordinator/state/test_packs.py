@@ -18,8 +18,6 @@ def no_room():
 def cut_the_power(net):
     for machine in net.world.machines.values():
         machine.crash(power_loss=True)
-    for notebook in net.notebooks.values():
-        notebook.entries = [entry for entry in notebook.entries if entry.is_claim]
     net.world.boot_all()
 
 
@@ -70,7 +68,7 @@ def test_a_late_version_is_made_from_the_pack_and_keeps_no_summary_twice(simulat
         studies = net.driver_of(study).run.coordinator.studies
         before, after = [(await studies.find(study, number)).shown.packs for number in (1, 2)]
         assert len(before) == 1 and after[:1] == before
-        assert not small & await packs.unpack(net.driver_of(study).run.ledger, after[1:])
+        assert not small & (await packs.index(net.driver_of(study).run.ledger, after[1:])).keys()
 
 
 def test_the_lists_of_answers_are_kept_in_a_pack_and_still_account_for_every_round(simulated, monkeypatch):
@@ -115,4 +113,4 @@ def test_a_summary_that_has_yet_to_reach_the_driver_is_packed_too(simulated):
         await net.start({})
         holder, driver, _ = (machine.run.ledger for machine in net.world.machines.values())
         digests = [await holder.put_file(name.encode()) for name in MANY]
-        assert await packs.pack(driver, digests) == await packs.pack(holder, digests)
+        assert await packs.pack(driver, digests, {}) == await packs.pack(holder, digests, {})

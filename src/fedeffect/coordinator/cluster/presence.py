@@ -4,7 +4,6 @@ Coordinators exchange ages, never times, so their clocks need not agree. Constan
 judgements, which trade finding a dead site soon against a coordinator's load.
 """
 
-import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -25,10 +24,6 @@ POLLS_A_SECOND = 300
 SITES_A_BEAT_SECOND = 270
 """A site waits one second before a ping for every this many sites in the network.
 journal/coordinator-routing.md has the overload that a short wait caused."""
-SITES_A_STEP_SECOND = 20_000
-STEP_S = (0.005, 0.1)
-"""`in_step` batches work in steps of a second for every `SITES_A_STEP_SECOND` sites, within these bounds
-(journal/coordinator-scale.md)."""
 FORGOTTEN_S = 600.0
 """How long a straggler is remembered. It is longer than most gaps between studies, so that each need not find
 a slow site anew (journal/harsh-week.md)."""
@@ -124,7 +119,7 @@ def hold_among(sites: int) -> float:
 class Presence:
     def __init__(self, size: Callable[[], int], now: float) -> None:
         """`size` tells how many sites the network has."""
-        self._size = size
+        self.size = size
         self._heard: dict[str, tuple[float, Workload]] = {}
         self._beside: dict[str, list[tuple[float, Workload]]] = {}
         """What a site's other machines last said, latest first."""
@@ -158,21 +153,12 @@ class Presence:
     @property
     def hold_s(self) -> float:
         """The longest that a poll is held: a larger network beats more slowly."""
-        return hold_among(self._size())
+        return hold_among(self.size())
 
     @property
     def beat_s(self) -> float:
         """How long a site lets its home be silent before it checks with a ping."""
-        return min(max(self._size() / SITES_A_BEAT_SECOND, BEAT_S[0]), BEAT_S[1])
-
-    async def in_step(self) -> None:
-        """In a large network, wait for the next of 20 or so steps a second.
-
-        All that is begun on one step shares its messages to the other coordinators. Left to itself, a steady
-        stream of uploads keeps those going back to back, and they take whatever processor there is.
-        """
-        if (step_s := min(self._size() / SITES_A_STEP_SECOND, STEP_S[1])) >= STEP_S[0]:
-            await asyncio.sleep(step_s - waiting.now() % step_s)
+        return min(max(self.size() / SITES_A_BEAT_SECOND, BEAT_S[0]), BEAT_S[1])
 
     @contextmanager
     def polled(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> Iterator[None]:

@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Protocol, TypeVar
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar
 
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import Batch
@@ -18,7 +19,16 @@ if TYPE_CHECKING:  # workers import this, and start sooner without the ciphers
 
 T = TypeVar("T")
 Summaries = Mapping[str, str]
-"""Each site's file in the ledger."""
+"""The hash of each site's summary. `packs.located` says which are not files of their own."""
+
+
+class Extent(NamedTuple):
+    """A summary on this disk, with its hash. It is the whole file unless it has a `size`."""
+
+    path: Path
+    digest: str
+    start: int = 0
+    size: int = -1
 
 
 @dataclass(frozen=True)
@@ -114,5 +124,5 @@ class Compute(Protocol):
     async def summary_bytes(self, round: Round, site: str) -> int:
         """The size of the largest summary that the site may send."""
 
-    async def inspect(self, round: Round, site: str, summary: str) -> int | None:
-        """Raises `BadSummary`, or returns the site's cohort size if this round tells it."""
+    async def inspect(self, round: Round, site: str, summary: bytes | str) -> int | None:
+        """Takes it, or its file. Raises `BadSummary`, or returns the cohort's size if this round tells it."""

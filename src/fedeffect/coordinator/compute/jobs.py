@@ -20,7 +20,13 @@ from fedeffect.combining.estimate.types import Estimate
 from fedeffect.combining.totals import misfit
 from fedeffect.combining.totals.agreement import Agreement
 from fedeffect.coordinator.compute.grouping import groups_of
-from fedeffect.coordinator.compute.interface import ComputeError, EncodedStep, SealedSites, SpoiledTotal
+from fedeffect.coordinator.compute.interface import (
+    ComputeError,
+    EncodedStep,
+    Extent,
+    SealedSites,
+    SpoiledTotal,
+)
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import raised_by_budgets
 from fedeffect.disclosure.sealing.merging import counting
@@ -40,7 +46,7 @@ from fedeffect.support.faults import follows_a_shortage, is_inherent
 T = TypeVar("T")
 
 NICENESS = 5  # by judgement: the event loop comes first, but workers are not starved
-Paths = Mapping[str, Path]
+Paths = Mapping[str, Extent]
 
 
 class _Summaries(Mapping[str, Message]):
@@ -184,7 +190,7 @@ def bundle(
 
 
 @lru_cache(maxsize=1)
-def _round(request: Path, summaries: tuple[tuple[str, Path], ...]) -> tuple[Message, Mapping[str, Message]]:
+def _round(request: Path, summaries: tuple[tuple[str, Extent], ...]) -> tuple[Message, Mapping[str, Message]]:
     """Score's summaries are held, since the worker that groups them usually combines them next."""
     asked = _read(request)
     answers = _Summaries(dict(summaries))
@@ -197,14 +203,17 @@ def _plan(step: Step) -> EncodedStep:
     return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
 
 
-def _read(path: Path) -> Message:
+def _read(path: Path | Extent) -> Message:
     return Message.decode(_checked(path))
 
 
-def _checked(path: Path) -> bytes:
-    """A file's content, checked against the hash that names it, so that damage never becomes a result."""
-    content = path.read_bytes()
-    if not path.name.startswith(sha256(content)):
+def _checked(place: Path | Extent) -> bytes:
+    """The content, checked against the hash that names it, so that damage never becomes a result."""
+    path, digest, start, size = Extent(place, place.name) if isinstance(place, Path) else place
+    with path.open("rb") as file:
+        file.seek(start)
+        content = file.read(size)
+    if not digest.startswith(sha256(content)):
         raise OSError(f"{path} is damaged")
     return content
 

@@ -18,11 +18,13 @@ from fedeffect.coordinator.compute import jobs
 from fedeffect.coordinator.compute.interface import (
     ComputeError,
     EncodedStep,
+    Extent,
     SealedSites,
     Summaries,
     WorkersKeepDying,
 )
 from fedeffect.coordinator.compute.pool import ProcessPool, WorkerDied
+from fedeffect.coordinator.state import packs
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import Batch
 from fedeffect.disclosure.sealing.envelopes import Addressee
@@ -95,7 +97,7 @@ class Workers:
 
     async def sealed_sites(self, round: Round, summaries: Summaries) -> Sequence[SealedSites]:
         request = await self._ledger.file_path(round.request)
-        return await self._run(jobs.sealed_sites, request, await self._ledger.file_paths(summaries))
+        return await self._run(jobs.sealed_sites, request, await self._extents(summaries))
 
     async def shares(self, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
         """Runs in a thread, since another coordinator's study must not queue behind this one's planner."""
@@ -103,7 +105,7 @@ class Workers:
         return await asyncio.to_thread(_shares, request, wanted, fixed, addressee)
 
     async def impossible_sites(self, round: Round, summaries: Summaries, probes: str) -> list[str]:
-        request, paths = await self._ledger.file_path(round.request), await self._ledger.file_paths(summaries)
+        request, paths = await self._ledger.file_path(round.request), await self._extents(summaries)
         return await self._run(jobs.impossible, request, paths, await self._path(probes))
 
     async def next(self, round: Round, summaries: Summaries, opening: str | None) -> EncodedStep:
@@ -112,7 +114,7 @@ class Workers:
                 await self._ledger.file_path(round.request),
                 await self._ledger.file_path(round.memo),
             )
-            paths = await self._ledger.file_paths(summaries)
+            paths = await self._extents(summaries)
             return await self._run(jobs.following, round, request, memo, paths, await self._path(opening))
 
         return await self._plans.get(sha256(canonical_json([round, summaries, opening])), plan)
@@ -124,7 +126,7 @@ class Workers:
         non_contributors: Sequence[NonContributor],
         opening: str | None,
     ) -> bytes:
-        paths = await self._ledger.file_paths(summaries)  # even for a repeat: a lost one must be asked for
+        paths = await self._extents(summaries)  # even for a repeat: a lost one must be asked for
 
         async def estimate() -> bytes:
             request = await self._ledger.file_path(round.request)
@@ -138,14 +140,14 @@ class Workers:
         self, round: Round, summaries: Summaries, opening: str | None, estimate: bytes, missed: Sequence[str]
     ) -> list[str]:
         request = await self._ledger.file_path(round.request)
-        paths = await self._ledger.file_paths(summaries)
+        paths = await self._extents(summaries)
         return await self._run(jobs.misfits, request, paths, await self._path(opening), estimate, missed)
 
     async def count(
         self, round: Round, summaries: Summaries, opening: str | None
     ) -> tuple[dict[str, Any], Any]:
         request = await self._ledger.file_path(round.request)
-        paths = await self._ledger.file_paths(summaries)
+        paths = await self._extents(summaries)
         return await self._run(jobs.count, request, paths, await self._path(opening))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
@@ -156,12 +158,16 @@ class Workers:
 
         return await self._sizes.get(round.request, size)
 
-    async def inspect(self, round: Round, site: str, summary: str) -> int | None:
+    async def inspect(self, round: Round, site: str, summary: bytes | str) -> int | None:
         """Runs in this process, since it is quick, and an upload must not queue behind a planner."""
-        request, content = await self._request(round.request), await self._ledger.read_file(summary)
+        request = await self._request(round.request)
+        content = summary if isinstance(summary, bytes) else await self._ledger.read_file(summary)
         if len(content) <= QUICK_CHECK_BYTES:
             return _inspect(round, request, site, content)
         return await asyncio.to_thread(_inspect, round, request, site, content)
+
+    async def _extents(self, summaries: Summaries) -> dict[str, Extent]:
+        return await packs.extents(self._ledger, summaries, packs.located.get({}))
 
     async def _path(self, digest: str | None) -> Path | None:
         return await self._ledger.file_path(digest) if digest else None

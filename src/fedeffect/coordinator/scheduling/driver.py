@@ -205,10 +205,9 @@ class Driver:
         except MissingFile as error:
             log.warning("files are missing", extra={"study": study, "files": len(error.digests)})
             held = self._ledger_cache.active.get(study) or self._ledger_cache.late.get(study)
-            if held and held.key:
-                self._components.answer_store.lose(held.key, error.digests)
+            is_asked = held and held.key and self._components.answer_store.lose(held.key, error.digests)
             self._health.failed(study, str(error))
-            rest_s = TURN_S
+            rest_s = TICK_S if is_asked else TURN_S
         except Unavailable as error:
             log.info("cannot write a stage yet", extra={"study": study, "cause": str(error)})
             self._health.failed(study, str(error))

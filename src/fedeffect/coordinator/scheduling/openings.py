@@ -85,7 +85,7 @@ class AskShares(Request[Shares], frozen=True):
 
 
 class AskParcels(Request[dict[str, Parcel]], frozen=True):
-    """For envelopes that a coordinator has shelved, or whose claims it missed."""
+    """For envelopes that a coordinator has shelved, or was not sent."""
 
     bulky = True
     round: RoundKey
@@ -320,10 +320,9 @@ class Opener:
         return found
 
     async def _held_parcels(self, ask: AskParcels) -> dict[str, Parcel]:
-        """A claim serves where a power cut took the settled entry."""
         entries = await self._answer_store.log.shelved(ask.round)
         entries += self._answer_store.entries(ask.round).values()
-        entries.sort(key=lambda entry: (not entry.is_claim, entry.revision))
+        entries.sort(key=lambda entry: entry.revision)
         parcels = {entry.site: entry.parcel for entry in entries if entry.parcel}
         return {site: parcels[site] for site in ask.sites if site in parcels}
 

@@ -17,7 +17,6 @@ from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.coordinator.state.packs import pack
-from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger, MissingFile, Unavailable, View
 from fedeffect.ledger.tasks import for_each
 
@@ -32,7 +31,7 @@ async def keep_tidy(components: Components) -> None:
         await asyncio.sleep(components.settings.tidy_every_s)
         try:
             await components.ledger_cache.sync()
-            if dropped := await components.ledger.collect(keep=set(components.answer_store.files())):
+            if dropped := await components.ledger.collect(keep=components.answer_store.files()):
                 log.info("collected", extra={"files": dropped})
             await _clear_shelves(components)
             await _release_finished(components)
@@ -52,7 +51,7 @@ async def shed_answers(components: Components) -> None:
     while True:
         await asyncio.sleep(SHED_EVERY_S)
         with suppress(Unavailable):
-            answer_store.prune(ledger_cache.is_over, absent_from, now())
+            answer_store.prune(ledger_cache.is_over, absent_from)
 
 
 async def _archive_closed(components: Components) -> None:
@@ -103,7 +102,7 @@ async def _pack_lists(ledger: Ledger, view: View, study: str) -> None:
     stages = records.stages_of(view, study)
     if lists := records.lists_of(stages):
         if view.get(records.LISTS + study) is None:
-            packs, loose = await pack(ledger, lists)
+            packs, loose = await pack(ledger, lists, {})
             await ledger.create(records.LISTS + study, msgspec.json.encode(packs), [*packs, *loose])
         pending = sum(stage.state == "pending" for stage in stages)
         await ledger.release(records.stage_key(study, pending + 1))

@@ -26,7 +26,8 @@ from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
-from fedeffect.coordinator.state.packs import Packed, pack, unpack
+from fedeffect.coordinator.state.answer_store import AnswerStore
+from fedeffect.coordinator.state.packs import Packed, Slice, index, located, pack, whole_packs
 from fedeffect.coordinator.state.records import (
     Answer,
     Participant,
@@ -80,13 +81,16 @@ class Pack(Request[Packed], frozen=True):
 
     bulky = True
     summaries: Sequence[str]
+    slices: dict[str, Slice]
 
 
 class Stages:
-    def __init__(self, ledger: Ledger, compute: Compute, opener: Opener, roster: Roster) -> None:
+    def __init__(
+        self, ledger: Ledger, compute: Compute, opener: Opener, roster: Roster, answers: AnswerStore
+    ) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
-        self.opener = opener
-        ledger.mesh.serve(Pack, lambda ask: pack(ledger, ask.summaries))
+        self.opener, self._answer_store = opener, answers
+        ledger.mesh.serve(Pack, lambda ask: pack(ledger, ask.summaries, ask.slices))
 
     async def begin(self, active: ActiveStudy) -> None:
         """Open a plan's first round. A study that an earlier release left unfinished starts afresh."""
@@ -154,6 +158,7 @@ class Stages:
         round, silent = active.stage.round, active.silent - closing.answers.keys()
         assert round is not None
         _closing.set((now(), len(closing.answers), len(silent)))
+        await self._locate(active)
         async with self._failing(active), self._tracing(active, round, participants):
             if not round.final and round.number - active.stage.planned_after >= (
                 most := _most_rounds(active)
@@ -398,14 +403,26 @@ class Stages:
             stage = replace(stage, version=version, opening=opening, packs=packed.packs)
             await self.write(active.id, active.number, stage, [*packed.packs, *packed.loose])
 
+    async def _locate(self, active: ActiveStudy) -> None:
+        """Tells this task's work where the round's summaries are: in segments, or in a version's packs."""
+        assert active.key is not None
+        entries = self._answer_store.entries(active.key)
+        news = (entry for site, entry in entries.items() if site not in active.counted)
+        slices = {entry.summary: entry.slice for entry in news if entry.summary and entry.slice}
+        located.set(slices | await index(self._ledger, active.stage.packs))
+
     async def _packed(self, stage: Stage, summaries: Collection[str]) -> Packed:
-        """The files that the next version keeps. This also unpacks the earlier versions' summaries for it."""
-        mesh = self._ledger.mesh
-        new = sorted({*summaries} - await unpack(self._ledger, stage.packs))
+        """The files that the next version keeps. Most segments are among them as they are."""
+        mesh, slices = self._ledger.mesh, located.get()
+        kept = {*stage.packs}
+        whole = whole_packs({d: slices[d] for d in summaries if d in slices and slices[d].pack not in kept})
+        kept.update(whole)
+        rest = sorted(d for d in {*summaries} if d not in slices or slices[d].pack not in kept)
+        ask = Pack(rest, {digest: slices[digest] for digest in rest if digest in slices})
         for peer in sorted({*mesh.voters} - {mesh.name}):
-            mesh.tasks.spawn(mesh.ask(peer, Pack(new)))
-        packed = await pack(self._ledger, new)
-        return Packed((*stage.packs, *packed.packs), packed.loose)
+            mesh.tasks.spawn(mesh.ask(peer, ask))
+        packed = await mesh.answer(ask)
+        return Packed((*stage.packs, *whole, *packed.packs), packed.loose)
 
     async def _still_holds(self, active: ActiveStudy, closing: Closing) -> bool:
         """Whether no site has withdrawn, and no bound has changed, while the estimate was worked out."""

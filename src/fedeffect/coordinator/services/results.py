@@ -16,7 +16,7 @@ from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.services.studies import StudyLookup
-from fedeffect.coordinator.state.packs import unpack
+from fedeffect.coordinator.state.packs import extents, index
 from fedeffect.coordinator.state.records import Counted
 from fedeffect.study.model import Study
 from fedeffect.study.terms import terms_of
@@ -70,10 +70,8 @@ class Results:
     async def write_bundle(self, found: StudyLookup, out: Path) -> None:
         stage = found.shown
         assert stage.result is not None and stage.round is not None
-        await unpack(self._ledger, stage.packs)
-        summaries = await self._ledger.file_paths(
-            rounds.summaries(await self._ledger_cache.participants(stage.participant_list))
-        )
+        digests = rounds.summaries(await self._ledger_cache.participants(stage.participant_list))
+        summaries = await extents(self._ledger, digests, await index(self._ledger, stage.packs))
         result, request = (
             await self._ledger.file_path(stage.result),
             await self._ledger.file_path(stage.round.request),

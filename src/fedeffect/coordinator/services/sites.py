@@ -4,8 +4,9 @@ import asyncio
 import hashlib
 import logging
 import math
-from collections.abc import AsyncIterable, AsyncIterator
+from collections.abc import AsyncIterable, AsyncIterator, Callable
 from contextlib import ExitStack
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -24,6 +25,7 @@ from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer, Round, SiteMembership
 from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
 from fedeffect.messages.cohort.concept_counts import ConceptCounts
@@ -32,6 +34,7 @@ from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.wire import api, site_api
 from fedeffect.wire.committee import Parcel
+from fedeffect.wire.stream import STREAMED_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -45,6 +48,14 @@ would keep its sites idle instead of sending them elsewhere (journal/coordinator
 
 class Overtaken(Exception):
     """The site has sent a later poll on the same stream."""
+
+
+class _Sender(NamedTuple):
+    """An answer counts only if its lease and its certificate still do, by a fresh view of the ledger."""
+
+    site: str
+    lease: str | None
+    require_standing: Callable[[], None]
 
 
 class SiteService:
@@ -194,18 +205,32 @@ class SiteService:
         lease: str | None = None,
         parcel: Parcel | None = None,
         stopgap: str | None = None,
+        require_standing: Callable[[], None] = lambda: None,
     ) -> site_api.Receipt:
         """Takes a summary. Its upload counts as the site's time, and the rest as this coordinator's."""
 
-        async def arriving() -> AsyncIterator[bytes]:
-            async for chunk in content:
+        async def arriving(limit: int) -> AsyncIterator[bytes]:
+            async for chunk in _at_most(min(limit, api.MAX_SUMMARY_BYTES), content, site):
                 yield chunk
-            self.decisions.check_lease(site, lease)
             stack.enter_context(self._components.presence.attending(site, now()))
 
         with ExitStack() as stack:
-            source = Answer(pin=pin, extract=extract, stopgap=stopgap)
-            return await self._take(site, round, arriving(), source, computed_s, parcel)
+            sender, active = _Sender(site, lease, require_standing), await self._open_round(site, round)
+            if active is None or active.stage.round is None or site in active.answers:
+                digest = hashlib.sha256()
+                async for chunk in arriving(api.MAX_SUMMARY_BYTES):
+                    digest.update(chunk)
+                return await self._compare(sender, round, Answer(summary=digest.hexdigest()), parcel)
+            if pin is not None and active.participants[site].pin not in (None, pin):
+                await self._check_afresh(sender)
+                raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
+            body, summary, rows = await self._inspected(active.stage.round, site, arriving, round.study)
+            answer = Answer(
+                summary, None, rows, pin, extract, active.stage.round.sealed and not parcel, stopgap
+            )
+            return await self._settle(
+                sender, active, AnswerEntry(round, site, answer, 0, computed_s, parcel), body
+            )
 
     async def refuse(
         self,
@@ -215,44 +240,31 @@ class SiteService:
         pin: str | None,
         extract: site_api.Extract | None = None,
         lease: str | None = None,
+        require_standing: Callable[[], None] = lambda: None,
     ) -> site_api.Receipt:
-        self.decisions.check_lease(site, lease)
-        answer = Answer(None, refusal, None, pin, extract)
+        sender, answer = (
+            _Sender(site, lease, require_standing),
+            Answer(None, refusal, refusal.cohort_rows, pin, extract),
+        )
         with self._components.presence.attending(site, now()):
-            if await self._open_round(site, round) is None:
-                return await self._compare(site, round, answer)
-            answer = replace(answer, cohort_rows=refusal.cohort_rows)
-            return await self._settle(site, round, answer)
+            if (active := await self._open_round(site, round)) is None or site in active.answers:
+                return await self._compare(sender, round, answer)
+            return await self._settle(sender, active, AnswerEntry(round, site, answer))
 
-    async def _take(
-        self,
-        site: str,
-        round: RoundKey,
-        content: AsyncIterable[bytes],
-        source: Answer,
-        computed_s: float,
-        parcel: Parcel | None,
-    ) -> site_api.Receipt:
-        """`source` says only which table the summary is from."""
-        active = await self._open_round(site, round)
-        if active is None or active.stage.round is None or site in active.answers:
-            digest = hashlib.sha256()
-            async for chunk in _at_most(api.MAX_SUMMARY_BYTES, content, site):
-                digest.update(chunk)
-            return await self._compare(site, round, Answer(summary=digest.hexdigest()))
-        if source.pin is not None and active.participants[site].pin not in (None, source.pin):
-            raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
-        limit = min(await self._compute.summary_bytes(active.stage.round, site), api.MAX_SUMMARY_BYTES)
-        summary = await self._components.ledger.put_file(_at_most(limit, content, site))
+    async def _inspected(
+        self, round: Round, site: str, arriving: Callable[[int], AsyncIterator[bytes]], study: str
+    ) -> tuple[bytes, str, int | None]:
+        """A summary, its hash and any size of its cohort. A large one goes to a file instead, as it comes."""
         try:
+            if (limit := await self._compute.summary_bytes(round, site)) <= STREAMED_BYTES:
+                body = b"".join([chunk async for chunk in arriving(limit)])
+                return body, sha256(body), await self._compute.inspect(round, site, body)
+            summary = await self._components.ledger.put_file(arriving(limit))
             async with self._checks:
-                cohort_rows = await self._compute.inspect(active.stage.round, site, summary)
+                return b"", summary, await self._compute.inspect(round, site, summary)
         except BadSummary as error:
-            log.warning("summary refused", extra={"site": site, "study": round.study, "cause": str(error)})
+            log.warning("summary refused", extra={"site": site, "study": study, "cause": str(error)})
             raise Denied(400, f"The summary of {site} was refused: {error}") from error
-        unsealed = active.stage.round.sealed and parcel is None
-        answer = replace(source, summary=summary, cohort_rows=cohort_rows, unsealed=unsealed)
-        return await self._settle(site, round, answer, computed_s, parcel)
 
     async def _work(self, site: str, poll: site_api.Poll) -> site_api.Work:
         ledger_cache = self._ledger_cache
@@ -296,40 +308,39 @@ class SiteService:
         return active if site in active.silent or site in active.answers else None
 
     async def _settle(
-        self,
-        site: str,
-        round: RoundKey,
-        answer: Answer,
-        computed_s: float = 0.0,
-        parcel: Parcel | None = None,
+        self, sender: _Sender, active: ActiveStudy, entry: AnswerEntry, body: bytes = b""
     ) -> site_api.Receipt:
-        answer_store = self._components.answer_store
-        if wanted := await self._awaiting(site, round):
-            held = answer_store.entries(round).get(site)
-            entry = AnswerEntry(
-                round,
-                site,
-                answer,
-                held.revision + 1 if held else 0,
-                computed_s,
-                parcel=parcel,
-                is_durable=wanted.counts_cohorts,
-            )
-            agreed = await self._components.gossip.agree(entry)
-            if await self._awaiting(site, round):
-                if not agreed:
-                    raise Unavailable("a majority of coordinators has not taken this answer yet")
-                answer_store.settle(entry)
-                return ACCEPTED
-        return await self._compare(site, round, answer)
+        answer = entry.answer
+        assert answer is not None
+        held = self._components.answer_store.entries(entry.round).get(entry.site)
+        entry, is_new = replace(entry, revision=held.revision + 1 if held else 0), not (held and held.answer)
+        if is_new and await self._add(sender, active, entry, body):
+            return ACCEPTED
+        return await self._compare(sender, entry.round, answer, entry.parcel)
 
-    async def _awaiting(self, site: str, round: RoundKey) -> Round | None:
-        active = await self._open_round(site, round)
-        return active.stage.round if active is not None and site in active.silent else None
+    async def _add(self, sender: _Sender, active: ActiveStudy, entry: AnswerEntry, body: bytes = b"") -> bool:
+        def is_wanted() -> bool:
+            self._check(sender)
+            return sender.site not in self._ledger_cache.roster.withdrawn
 
-    async def _compare(self, site: str, round: RoundKey, answer: Answer) -> site_api.Receipt:
+        assert active.stage.round is not None
+        is_final, silent = active.stage.round.final, len(active.silent)
+        return await self._components.segments.add(entry, body, is_final, silent, is_wanted)
+
+    def _check(self, sender: _Sender) -> None:
+        sender.require_standing()
+        self.decisions.check_lease(sender.site, sender.lease)
+
+    async def _check_afresh(self, sender: _Sender) -> None:
+        await self._ledger_cache.sync()
+        self._check(sender)
+
+    async def _compare(
+        self, sender: _Sender, round: RoundKey, answer: Answer, parcel: Parcel | None = None
+    ) -> site_api.Receipt:
         """The receipt for an answer that is not wanted, because the round has one or is over."""
-        active = await self._open_round(site, round)
+        await self._check_afresh(sender)
+        active = await self._open_round(site := sender.site, round)
         if active is not None and site in active.silent:
             raise Unavailable("the stored answer was lost meanwhile; send it again")
         held = active.answers[site] if active else await self._counted_answer(site, round)
@@ -344,7 +355,18 @@ class SiteService:
                 409,
                 f"{site} has already answered round {round.number} of study {round.study} with other bytes.",
             )
+        if active and site not in active.counted:
+            await self._secure_again(sender, active, parcel)
         return DUPLICATE
+
+    async def _secure_again(self, sender: _Sender, active: ActiveStudy, parcel: Parcel | None) -> None:
+        """The home that first took an answer to Score may not have lived to see it reach a majority."""
+        assert active.key is not None and active.stage.round is not None
+        entry = self._components.answer_store.entries(active.key).get(sender.site)
+        if entry and active.stage.round.final:
+            entry = replace(entry, parcel=entry.parcel or parcel)
+            if not await self._add(sender, active, entry):
+                raise Unavailable("the round has moved on meanwhile; send it again")
 
     async def _counted_answer(self, site: str, round: RoundKey) -> Answer | None:
         """The answer that the round counted: in the next stage's participant list, or the

@@ -79,7 +79,8 @@ class Authoriser:
         """A revocation counts from the moment that it is acknowledged, on any coordinator.
 
         So a call that changes something first catches up with the ledger. One that only reads has caught
-        up by the time it has an answer, and is checked then, which saves it a round trip.
+        up by the time it has an answer, and is checked then, which saves it a round trip. An answer to a
+        round is checked with its segment.
         """
         for route, handler in handlers.items():
             pattern = _PLAIN_PART.sub(r"{\1:[^/]+}", route.path)
@@ -145,20 +146,23 @@ class Authoriser:
             raise Denied(
                 403, f"This needs the role {allowed}; {held.identity.name}'s is {held.identity.role}."
             )
-        return Call(request, held, certificate)
+        return Call(request, held, certificate, partial(self._require_caller, request, held))
+
+    def _require_caller(self, request: web.Request, held: pki.Credential) -> None:
+        if request.transport is None or request.transport.is_closing():
+            # It sat here while this coordinator was paused, and may have been overtaken since.
+            raise ConnectionError("the caller has gone")
+        self._require_standing(held)
 
     async def _admit(
         self, route: routes.Route, call: Call, handler: Handler | None = None
     ) -> web.StreamResponse:
-        request, held, (own_handler, sync_first) = call.request, call.held, self._handlers[route]
+        held, (own_handler, sync_first) = call.held, self._handlers[route]
         if route not in _UNMARKED:
             await self._record.all_restated()
         if sync_first:
             await self._sync(held.identity)
-            if request.transport is None or request.transport.is_closing():
-                # It sat here while this coordinator was paused, and may have been overtaken since.
-                raise ConnectionError("the caller has gone")
-        self._require_standing(held)
+        call.require_standing()
         if route not in _UNMARKED:
             await self._marks.check(call.mark)
             await self._renewer.note(held)
@@ -207,7 +211,6 @@ class Authoriser:
             return
         with self._presence.attending(caller.name, now()):
             await self._sites_turn()
-            await self._presence.in_step()
             await self._ledger_cache.sync()
 
     def _require_standing(self, held: pki.Credential) -> None:

@@ -34,6 +34,8 @@ class Call:
     held: Credential
     certificate: bytes
     """The caller's, in DER."""
+    require_standing: Callable[[], None] = lambda: None
+    """Raises if the caller has gone, or its certificate no longer counts."""
     ask: Ask | None = None
     """If it came on a stream. `request` is then the one that opened the stream."""
 

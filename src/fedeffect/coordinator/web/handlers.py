@@ -72,6 +72,8 @@ class Handlers:
     def reads(self) -> dict[routes.Route, Handler]:
         return {
             routes.POLL: self._poll,
+            routes.SUMMARY: partial(take_summary, self._sites),
+            routes.REFUSE: partial(take_refusal, self._sites),
             routes.SHOW: self._show,
             routes.SHOW_SERIES: lambda call: self._series.show(call.request.match_info["series"]),
             routes.LIST: self._list,
@@ -100,8 +102,6 @@ class Handlers:
             routes.ENQUIRE: self._enquire,
             routes.REQUEST: self._request,
             routes.COMMITTEE: lambda _: self._components.seats.latest(),
-            routes.SUMMARY: partial(take_summary, self._sites),
-            routes.REFUSE: partial(take_refusal, self._sites),
             routes.WITHDRAW: self._withdraw,
             routes.SUBMIT: self._submit,
             routes.SUBMIT_SERIES: self._submit_series,

@@ -147,11 +147,13 @@ async def take_summary(sites: SiteService, call: Call) -> site_api.Receipt:
     except (ValueError, DecodeError) as error:
         raise Denied(400, f"The envelopes of {site} are not well formed: {error}") from None
     source = call.query("pin"), call.query("computed_s", 0.0), _extract(call), call.query("lease")
-    return await sites.summarise(site, call.round, call.upload(), *source, envelopes, call.query("stopgap"))
+    return await sites.summarise(
+        site, call.round, call.upload(), *source, envelopes, call.query("stopgap"), call.require_standing
+    )
 
 
 async def take_refusal(sites: SiteService, call: Call) -> site_api.Receipt:
-    source = call.query("pin"), _extract(call), call.query("lease")
+    source = call.query("pin"), _extract(call), call.query("lease"), call.require_standing
     return await sites.refuse(call.caller.name, call.round, await call.body(site_api.Refusal), *source)
 
 
