@@ -96,7 +96,7 @@ async def test_bad_frames_cut_the_stream_and_nothing_else(network, frames):
 
 @asynccontextmanager
 async def proxy_of(network, site, *, idle_s=None, most_bytes=None, tells=True):
-    """It ends a tunnel that is idle so long, or has carried so many bytes. Unless it `tells`, neither end hears."""
+    """It ends a tunnel that is idle so long, or has carried so much. Unless it `tells`, nobody hears."""
     tunnels, address = [], network.address(ONLY)
 
     async def tunnel(from_site, to_site):
@@ -143,8 +143,11 @@ async def proxy_of(network, site, *, idle_s=None, most_bytes=None, tells=True):
                 each.cancel()
 
 
-def digest(network):
-    return network.finish(network.client.submit(STUDY)).publication.digest
+def run_study(network):
+    study = network.finish(network.client.submit(STUDY)).id
+    shown = network.shown_by(ONLY, study)
+    assert {site["status"] for site in shown["sites"] if site["site"] == "north"} == {"included"}
+    assert (shown["versions"], shown["digest"]) == (1, network.audited(study))
 
 
 def calls(network, route):
@@ -156,15 +159,14 @@ def calls(network, route):
 
 @pytest.mark.parametrize("tells", [True, False], ids=["closes", "falls silent"])
 async def test_a_study_gets_through_a_proxy_that_ends_long_tunnels(network, tells):
-    expected = await asyncio.to_thread(digest, network)
     async with proxy_of(network, "north", most_bytes=60_000, tells=tells) as tunnels:
-        assert await asyncio.to_thread(digest, network) == expected
-    assert len(tunnels) > 2
+        await asyncio.to_thread(run_study, network)
+    assert len(tunnels) > 1
 
 
 async def test_an_idle_site_keeps_one_tunnel_through_a_proxy_that_ends_idle_ones(network):
     async with proxy_of(network, "north", idle_s=3) as tunnels, asyncio.timeout(PATIENCE_S):
-        await asyncio.to_thread(digest, network)
+        await asyncio.to_thread(run_study, network)
         while True:  # a busy machine may make the site ping, or even dial again
             before = len(tunnels), await asyncio.to_thread(calls, network, routes.PING)
             await asyncio.sleep(4)

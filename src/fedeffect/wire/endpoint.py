@@ -45,8 +45,8 @@ to send them, up to this many bytes."""
 CONNECT_S = (10.0, 80.0)
 """The wait for a connection doubles each time that it runs out. Otherwise a coordinator with a long
 queue of handshakes would only ever reach those whose callers had already left."""
-QUIET_S, QUIET_PULSES = 2.0, 4
-"""A stream is dropped after the longer of these silences, which doubles if the link proves slower."""
+QUIET_S = 1.5
+"""A stream that is silent for so long, while its home answers pings, has been dropped on the way."""
 _UNKNOWN_ISSUER = (18, 19, 20, 21)  # OpenSSL's codes
 _CLOSED = "not running, or its port is closed"
 _FOREIGN = ". It is another network's, or a proxy or firewall intercepts TLS and must exempt this address"
@@ -111,8 +111,8 @@ class Endpoint:
         self._silent = asyncio.Event()
         self._stream: SiteEnd | None = None
         self._stream_shows: object = None
-        self._opening, self._quiet_s = asyncio.Lock(), QUIET_S
-        self._watches: set[asyncio.Task[None]] = set()
+        self._opening = asyncio.Lock()
+        self._closers: set[asyncio.Task[None]] = set()
 
     async def request(
         self, method: str, path: str, read: Reader[T], silent_s: float = SILENT_S, **options: Any
@@ -168,30 +168,17 @@ class Endpoint:
                 except TimeoutError as error:
                     raise aiohttp.ConnectionTimeoutError from error
                 self._stream, self._stream_shows = SiteEnd(socket, SILENT_S, self._pulsed), way["ssl"]
-                self._watches.add(watch := asyncio.create_task(self._watch(self._stream, socket)))
-                watch.add_done_callback(self._watches.discard)
+                self._closers.add(closer := asyncio.create_task(_close_after(self._stream, socket)))
+                closer.add_done_callback(self._closers.discard)
             return self._stream
 
     def _pulsed(self) -> None:
         self._pulsed_at = self._clock()
 
-    async def _watch(self, stream: SiteEnd, socket: aiohttp.ClientWebSocketResponse) -> None:
-        """Ends a stream that falls silent, since a proxy may drop one and tell neither end."""
-        opened_at, pipe = self._clock(), stream.pipe
-        try:
-            while not stream.reading.done():
-                heard_at = pipe.heard_at
-                quiet_s = max(self._quiet_s, QUIET_PULSES * pulse_s(self.beat_s))
-                await asyncio.wait([stream.reading], timeout=max(heard_at + quiet_s - self._clock(), 0))
-                await asyncio.wait([stream.reading], timeout=LAST_LOOK_S)
-                if pipe.heard_at == heard_at and not stream.reading.done():
-                    self._quiet_s = min(2 * quiet_s, SILENT_S) if heard_at < opened_at + SILENT_S else QUIET_S
-                    return
-        finally:
-            stream.reading.cancel()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(0):  # a home that has gone would never answer the close frame
-                    await socket.close()
+    def _doubt_stream(self, since: float) -> None:
+        """A proxy may drop a connection, and tell neither end."""
+        if self._stream and self._stream.pipe.heard_at < since:
+            self._stream.reading.cancel()
 
     @contextmanager
     def _calling(self, size: int) -> Iterator[None]:
@@ -233,7 +220,7 @@ class Endpoint:
                 async with asyncio.timeout(wait_s):
                     await self._silent.wait()
                 return
-            beat_s = max(self.beat_s, every_s, 1.5 * pulse_s(self.beat_s) if self._watches else 0.0)
+            beat_s = max(self.beat_s, every_s, 1.5 * pulse_s(self.beat_s) if self._closers else 0.0)
             if (wait_s := self._heard_at + beat_s - self._clock()) < LAST_LOOK_S:
                 wait_s = beat_s
                 if self._ping is None or self._ping.done():
@@ -245,7 +232,7 @@ class Endpoint:
         self._silent.clear()
 
     async def close(self) -> None:
-        for task in (tasks := [*self._watches, *filter(None, [self._ping])]):
+        for task in (tasks := [*self._closers, *filter(None, [self._ping])]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
@@ -261,8 +248,11 @@ class Endpoint:
         try:
             await self.request("GET", PING.path, aiohttp.ClientResponse.read, self._connect_s)
             self._slowness_s = self._clock() - sent
+            self._doubt_stream(sent - max(QUIET_S, pulse_s(self.beat_s)) - 2 * self._slowness_s)
         except (Failed, Rejected) as error:
-            self.cuts += isinstance(error.__cause__, aiohttp.SocketTimeoutError)
+            if isinstance(error.__cause__, aiohttp.SocketTimeoutError):
+                self.cuts += 1
+                self._doubt_stream(sent)
             self._silent.set()
         finally:
             alarm.cancel()
@@ -277,6 +267,16 @@ class Endpoint:
             await asyncio.sleep(LAST_LOOK_S)
             heard_at = max(heard_at, self._heard_at)
         self._silent.set()
+
+
+async def _close_after(stream: SiteEnd, socket: aiohttp.ClientWebSocketResponse) -> None:
+    try:
+        await asyncio.wait([stream.reading])
+    finally:
+        stream.reading.cancel()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(0):  # a home that has gone would never answer the close frame
+                await socket.close()
 
 
 def _cause(error: Exception, has_proxy: bool) -> str:
