@@ -24,8 +24,4 @@ kernels = Extension(
     optional=True,
 )
 
-pages = Extension(
-    "fedeffect.ledger._pages", ["src/fedeffect/ledger/_pages.c"], py_limited_api=True, optional=True
-)
-
-setup(ext_modules=[kernels, pages], options={"bdist_wheel": {"py_limited_api": "cp311"}})
+setup(ext_modules=[kernels], options={"bdist_wheel": {"py_limited_api": "cp311"}})

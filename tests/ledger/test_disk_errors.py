@@ -20,7 +20,6 @@ class Linux:
         self.is_failing, self.lost, self.pins = True, set(), []
         self.reported, self.resume = threading.Event(), threading.Event()
         self.resume.set()
-        monkeypatch.setattr(files, "_native", None)
         monkeypatch.setattr(os, "fsync", self.fsync)
 
     def fsync(self, descriptor):

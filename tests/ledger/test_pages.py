@@ -1,4 +1,4 @@
-"""Pages of small files fare the same with the compiled module as without it."""
+"""Small files are written and checked a page at a time."""
 
 import asyncio
 import hashlib
@@ -11,12 +11,8 @@ from fedeffect.ledger import Unavailable, files
 CONTENTS = [bytes([n]) * (100 * n) for n in range(70)]
 
 
-@pytest.fixture(params=["compiled", "plain"])
-async def folder(request, monkeypatch, tmp_path):
-    if request.param == "plain":
-        monkeypatch.setattr(files, "_native", None)
-    elif files._native is None:
-        pytest.skip("it was installed without a compiler")
+@pytest.fixture
+async def folder(tmp_path):
     with closing(files.FileFolder(tmp_path)) as folder:
         yield folder
 

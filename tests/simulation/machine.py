@@ -298,10 +298,6 @@ class Files:
         """An eighth of the files count as large."""
         return {digest: await self.read(digest) for digest in digests if digest < "e"}
 
-    def at_hand(self, digest):
-        """For half of the files, so that both ways of passing one on are tried."""
-        return self._machine.files.get(digest) if digest < "8" else None
-
     def has(self, digest):
         return digest in self._machine.files
 

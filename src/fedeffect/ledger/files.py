@@ -9,7 +9,6 @@ The sizes here are judgements, which trade memory against hand-offs to the file 
 import asyncio
 import fcntl
 import hashlib
-import importlib
 import os
 import shutil
 import time
@@ -20,7 +19,6 @@ from itertools import count
 from pathlib import Path
 from tempfile import TemporaryFile
 from threading import Lock
-from types import ModuleType
 from typing import TypeVar
 
 from cachetools import LRUCache
@@ -36,19 +34,13 @@ from fedeffect.support.threads import Threads
 S = TypeVar("S")
 T = TypeVar("T")
 
-THREADS, PAGE, LEAST_TOGETHER = 8, 32, 4
-"""The file threads, the files in one hand-off to a thread, and the fewest that are worth a native call."""
+THREADS, PAGE = 8, 32
+"""The file threads, and the files in one hand-off to a thread."""
 RESERVE_BYTES, ROOM_HOLDS_S = 8 << 20, 0.02
 """New files are refused with less free space than this. A passed check is cached for this long."""
 WRITE_BYTES = 1 << 20
 SMALL_BYTES, FRESH_BYTES = 256 << 10, 24 << 20
 """A small upload stays in memory for a while, since the other replicas are about to ask for it."""
-
-_native: ModuleType | None = None
-"""Reads or writes a page of small files in one call. From Python each system call releases the GIL, which
-stalls the event loop for longer than the call takes (journal/own-slowness.md)."""
-with suppress(ImportError):  # installed without a compiler
-    _native = importlib.import_module("fedeffect.ledger._pages")
 
 
 def path_of(folder: Path, digest: str) -> Path:
@@ -119,7 +111,7 @@ def _locking(folder: Path, kind: int) -> Iterator[bool]:
 class FileFolder:
     """Implements `Files`. Its own threads keep a slow disk away from the event loop and from other work.
 
-    Most files are summaries that no record will ever name, so none is synced until it is to be `secure`.
+    Most files are segments that no record will ever name, so none is synced until it is to be `secure`.
     Small ones are written in batches, since a hand-off to a thread costs more than their bytes do.
     """
 
@@ -222,18 +214,10 @@ class FileFolder:
 
     async def _write_unwritten(self) -> None:
         def write(page: Sequence[str]) -> list[str]:
-            return [self._shelve(self._draft(), batch[d], d) for d in self._write_quickly(page, batch)]
+            return [self._shelve(self._draft(), batch[d], d) for d in page]
 
         batch, self._unwritten = self._unwritten, {}
         await self._run_pages(write, list(batch))
-
-    def _write_quickly(self, page: Sequence[str], contents: dict[str, bytes]) -> Sequence[str]:
-        """Returns those that are left to do, because their names are taken or something failed."""
-        if _native is None:
-            return page
-        files = [(os.fsencode(self._draft().path), os.fsencode(self._place(d)), contents[d]) for d in page]
-        with self._naming:
-            return [digest for digest, done in zip(page, _native.write((*files,)), strict=True) if not done]
 
     def _draft(self) -> _Draft:
         return _Draft(f"{self._drafts}/{next(self._numbers)}")
@@ -334,10 +318,6 @@ class FileFolder:
         return self._evicted(await self._run_pages(self._unsound, list(digests)))
 
     def _unsound(self, page: Sequence[str], *, sync: bool = False) -> list[str]:
-        if _native is not None and len(page) >= LEAST_TOGETHER:
-            contents = _native.read((*(os.fsencode(self._place(d)) for d in page),), SMALL_BYTES, sync)
-            found = zip(page, contents, strict=True)
-            page = [d for d, content in found if content is None or hashlib.sha256(content).hexdigest() != d]
         return [digest for digest in page if not self._is_sound(digest, sync=sync)]
 
     def _evicted(self, digests: list[str]) -> list[str]:
@@ -345,9 +325,6 @@ class FileFolder:
         for digest in digests:
             self._fresh.pop(digest, None)
         return digests
-
-    def at_hand(self, digest: str) -> bytes | None:
-        return self._fresh.get(digest)
 
     async def read(self, digest: str) -> bytes | None:
         if (content := self._fresh.get(digest)) is not None:

@@ -121,9 +121,6 @@ class Ledger(Protocol):
     async def read_file(self, digest: str) -> bytes:
         """The file, checked against its hash, from a peer if need be. Raises `MissingFile`."""
 
-    def file_at_hand(self, digest: str) -> bytes | None:
-        """A small file that has only just been stored, or else None."""
-
     async def small_files(self, digests: Collection[str]) -> dict[str, bytes]:
         """The contents of those that are small, and are sound on this replica."""
 

@@ -399,9 +399,6 @@ class Replica:
             await self.copies.demand([digest])
         return content
 
-    def file_at_hand(self, digest: str) -> bytes | None:
-        return self.copies.files.at_hand(digest)
-
     async def small_files(self, digests: Collection[str]) -> dict[str, bytes]:
         found = await self.copies.files.read_small([*map(check_digest, digests)])
         return {digest: content for digest, content in found.items() if content is not None}

@@ -67,9 +67,6 @@ class Files(Protocol):
     async def read_small(self, digests: Collection[str]) -> dict[str, bytes | None]:
         """As `read`, for many. Larger files are left out."""
 
-    def at_hand(self, digest: str) -> bytes | None:
-        """The content, if it is small and still in memory."""
-
     def path(self, digest: str) -> Path: ...
 
     async def shelf(self, shelf: str) -> list[str]: ...
