@@ -279,7 +279,7 @@ class Dialler:
         options: dict[str, Any] = {
             "data": _encoded(body),
             "headers": {"Content-Type": kind},
-            "params": _texts(query),
+            "params": {name: value for name, value in (query or {}).items() if value is not None},
         }
         return await self._run(
             lambda endpoint: endpoint.request(method, path, read, **options),
