@@ -31,7 +31,9 @@ def follow(line, printed, networks):
             return unwrapped(fedeffect(*arguments).stdout)
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/tutorial-flat.md", "docs/tutorial-omop.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", *(f"docs/tutorial-{name}.md" for name in ("flat", "omop", "stays"))]
+)
 def test_a_reader_can_follow_the_page_to_a_report(page, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     printed = []

@@ -119,6 +119,7 @@ EARLY, LATE = [(0, 2), (3, 4)], [(20, 21), (60, 61), (101, 102)]
         ),
         (definition(CensorWindow={"StartDate": "2000-01-02", "EndDate": "2000-01-04"}), [(1, 2), (3, 3)]),
         (definition({"Death": {}}), [(150, 151)]),
+        (definition({"Measurement": HIGH}), [(7, 8)]),
     ],
 )
 def test_a_definition_gives_the_episodes_that_atlas_would(tmp_path, document, expected):

@@ -1,5 +1,6 @@
 """The privacy budget over concept sets that overlap, or qualify each other."""
 
+import json
 from itertools import combinations, product
 
 import numpy as np
@@ -16,6 +17,7 @@ from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline import wards
 from tests.omop import hospitals
 from tests.omop import records as cdm
+from tests.omop import test_atlas as atlas
 from tests.omop.test_budget import DRUGS, answered, hospital, pair
 
 
@@ -92,3 +94,32 @@ def test_a_screen_whose_outcomes_all_count_during_a_stay_is_not_held(tmp_path):
     for study in screen:
         study["concepts"] |= sets | {"stay": [cdm.ADMISSION]}
     assert answered(database, screen, tmp_path) == 15
+
+
+def test_the_budget_links_a_concept_however_a_definition_reads_it(tmp_path):
+    tables = hospitals.hospital(0, 100)[0].write(tmp_path / "cdm")
+    before = {"concepts": "ulcer", "days": [-99, -1]}
+    in_atlas = atlas.definition(rules=[atlas.group(atlas.related(atlas.ULCERS, -99, -1))])
+    first = cdm.study(covariates=["ulcer"])
+    past, asked = cdm.compiled(tables, tmp_path, first), parse_study(first).question()
+    for hidden in ({"include": [cdm.NAIL], "without": before}, {"atlas": json.dumps(in_atlas)}):
+        for role in ("covariates", "secondary_outcomes"):
+            new = cdm.compiled(tables, tmp_path, cdm.study(concepts={"hidden": hidden}, **{role: ["hidden"]}))
+            linked = PastCohorts(new, lambda _: past).linking([asked])("hidden")
+            assert "ulcer" in [column.name for _, column in linked]
+
+
+def test_a_patient_with_many_stays_is_as_safe_from_a_campaign_as_one_with_a_single_stay(tmp_path):
+    """She alone is over 100, and each study asks whether she has had a bad nail."""
+    database = hospital(300, DRUGS[:2])
+    for person in range(1, 301):
+        days = range(0, 200 if person == 300 else 1, 20)
+        database.rows["visit_occurrence"] += [(person, cdm.ADMISSION, day, day + 4) for day in days]
+
+    def campaign(episodes):
+        entry = {"event": "stay", "treatment": "target", "landmark_days": 2, "episodes": episodes}
+        concepts, cohort = {"stay": [cdm.ADMISSION], "nail": [cdm.NAIL]}, "age < 100 OR nail"
+        studies = [cdm.study(concepts=concepts, entry=entry, cohort=cohort, seed=seed) for seed in range(30)]
+        return answered(database, studies, tmp_path)
+
+    assert campaign("all") <= campaign("first") < 30

@@ -12,12 +12,14 @@ from fedeffect.cli.terminal import note
 from fedeffect.client.progress import Steps
 from fedeffect.console.wording import plural
 from fedeffect.synth import SCENARIOS, Truth, World, make_world, omop, write
+from fedeffect.synth.omop import stays
 
 seed = click.option(
     "--seed", type=click.IntRange(min=0), default=0, metavar="N", help="Draws another network."
 )
 
 _DESCRIPTIONS = {name: scenario.description for name, scenario in (SCENARIOS | omop.SCENARIOS).items()}
+_DESCRIPTIONS[stays.NAME] = stays.DESCRIPTION
 _WIDTH = max(map(len, _DESCRIPTIONS))
 _SCENARIOS = "\b\nScenarios:\n" + "\n".join(
     f"  {name:<{_WIDTH}}  {text}" for name, text in _DESCRIPTIONS.items()
@@ -38,16 +40,19 @@ def synth(scenario: str, out: Path, scale: float, seed: int, sites: Sequence[str
         raise Failure(
             f"No scenario is named {scenario!r}. Choose from: {', '.join(_DESCRIPTIONS)}.", BAD_INPUT
         )
-    truth: Truth | omop.Truth
     try:
         with Steps() as steps:
-            if scenario in omop.SCENARIOS:
-                truth = write_omop(omop.SCENARIOS[scenario].network(scale, seed), out, steps, sites or None)
+            if scenario == stays.NAME:
+                truth = stays.write_stays(stays.Stays.scaled(scale, seed), out, sites or None)
+                count = len({*sites} or truth["sites"])
+            elif scenario in omop.SCENARIOS:
+                network = omop.SCENARIOS[scenario].network(scale, seed)
+                count = len(write_omop(network, out, steps, sites or None).sites)
             else:
-                truth = write_tables(make_world(scenario, scale, seed), out, steps, sites or None)
+                count = len(write_tables(make_world(scenario, scale, seed), out, steps, sites or None).sites)
     except ValueError as error:
         raise Failure(error, BAD_INPUT) from error
-    written = plural(len(truth.sites), "hospital")
+    written = plural(count, "hospital")
     note(f"Wrote {written}. Next: fedeffect run {out / 'study.toml'} --sites {out}")
 
 

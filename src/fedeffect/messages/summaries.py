@@ -118,6 +118,14 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
         pooled.check_open(request, summary)
 
 
+def covered(request: Message, summary: Message) -> int:
+    """What a site counts for in the coverage rule: patients, where only those bound an absent site."""
+    header = header_of(request)
+    if header.step == "score" and header.question.counts_episodes:
+        return int(cohort_rows(summary) / pooled.PooledScore.read(request).plan.rows_each)
+    return cohort_rows(summary)
+
+
 def cohort_rows(summary: Message) -> int:
     """The size of the site's cohort, from a Profile or a Score summary."""
     return int(summary.arrays["rows"].sum())

@@ -14,6 +14,7 @@ from fedeffect.cohort.flat.exclusions import excluded_rows
 from fedeffect.cohort.flat.extremes import beyond_counts, cut_counts
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
+from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.table.absent_columns import WithBlanks
@@ -96,7 +97,10 @@ def answer(
     with encoded_cohort(for_models, table, limits, workspace) as encoded:
         source = None
         if compiled is not None:
-            source = CohortHistory(encoded, compiled.history, encoded.table_rows, _name(request, encoded))
+            has_repeats = not first_rows(table.keys(0, table.rows)).all()
+            source = CohortHistory(
+                encoded, compiled.history, encoded.table_rows, _name(request, encoded), has_repeats
+            )
         model = SparseModel.of(request)
         learned_from: Cohort = encoded
         if model and source:

@@ -147,6 +147,11 @@ class Question(_Section, frozen=True, kw_only=True):
         return self.proxies or Section()
 
     @property
+    def counts_episodes(self) -> bool:
+        """Whether its rows are episodes of care, of which a site has registered only the patients."""
+        return bool(self.entry and self.entry.episodes == "all")
+
+    @property
     def whom(self) -> Estimand:
         return self.estimand or "ate"
 

@@ -58,9 +58,15 @@ _ARMS = {
         _sets("new_users.comparator", "Comparator", "Another drug for the same illness.", is_required=True),
     ),
     "entry": (
-        _sets("entry.event", "Entry event", "Its first record is day 0.", is_required=True),
+        _sets("entry.event", "Entry event", "Its start is day 0.", is_required=True),
         _sets("entry.treatment", "Treatment", is_required=True),
         Field("entry.landmark_days", "Treated by day", "Time at risk starts after it.", is_required=True),
+        Field(
+            "entry.episodes",
+            "Entry events that count",
+            default="first",
+            labels={"first": "Each patient's first", "all": "Every one, such as every stay"},
+        ),
     ),
 }
 _FLAT_FOLLOW_UP = (

@@ -33,7 +33,7 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.messages.protocol import BadSummary, NonContributor
 from fedeffect.messages.sections import sections_of
-from fedeffect.messages.summaries import check_summary, cohort_rows, most_summary_bytes, sealed_layout
+from fedeffect.messages.summaries import check_summary, covered, most_summary_bytes, sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question, StudyError
 from fedeffect.support.faults import is_inherent
@@ -211,7 +211,7 @@ def _inspect(round: Round, request: Message, site: str, content: bytes) -> int |
     try:
         summary = Message.decode(content)
         check_summary(request, site, summary)
-        return cohort_rows(summary) if round.counts_cohorts else None
+        return covered(request, summary) if round.counts_cohorts else None
     except Exception as error:  # the bytes are untrusted, so any error that they cause is a bad summary
         if not is_inherent(error):
             raise

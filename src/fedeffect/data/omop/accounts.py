@@ -40,7 +40,8 @@ _OFTEN_SOUND = ("unended records", "blank ends", "blank values", "blank position
 """Sound tables have many of these, so a site may have more than a harmless share. Results then warn."""
 _ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
 _MANY_ROUGH = 0.25  # of a set's dates, where chance gives under a tenth
-ARMS = "(SELECT DISTINCT person, treated FROM starts WHERE treated IS NOT NULL)"
+ARMS = "(SELECT person, arg_min(treated, day0) AS treated FROM starts WHERE treated NOTNULL GROUP BY person)"
+"""A patient counts once, in the arm of her earliest row."""
 
 
 class Count(NamedTuple):
@@ -328,12 +329,7 @@ def weigh(
 
 def set_patients(engine: Engine, design: Design) -> dict[str, int]:
     """The cohort's patients with a record of each set, up to the end of their follow-up."""
-    found = dict(
-        engine.rows(
-            """SELECT place, count(DISTINCT person) FROM matches JOIN cohort USING (person)
-            WHERE day <= day0 + at_risk GROUP BY place"""
-        )
-    )
+    found = dict(engine.rows("SELECT place, count(DISTINCT person) FROM cohort_matches GROUP BY place"))
     return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
 
 

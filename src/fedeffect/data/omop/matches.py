@@ -83,7 +83,6 @@ def find_other_matches(
     """For the remaining sets, among these people alone."""
     names = resolved.members.keys() - _early(design, resolved) - design.definitions.codesets.keys()
     _add(engine, tables, design, resolved, names, people)
-    stays.drop_transfers(engine, design, resolved)
 
 
 def _early(design: Design, resolved: Resolved) -> set[str]:

@@ -2,7 +2,8 @@
 
 It leaves the table `cohort (row, person, day0, observed_from, origin, at_risk)` of those who meet the
 design's rules, who are at risk after day `origin` and up to day `at_risk`. It also leaves `exposed (person)`,
-of all who have a record that could be a day 0, with their `persons`, `deaths` and `starts`.
+of all who have a record that could be a day 0, with their `persons`, `deaths` and `starts`. A person
+may have several rows, each with its own day 0.
 """
 
 import datetime
@@ -21,10 +22,10 @@ from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Witnesses
 from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.standard import describe_people
-from fedeffect.data.omop.stays import find_discharges
+from fedeffect.data.omop.stays import find_discharges, follow_matches
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
-from fedeffect.exact.random import Keys
+from fedeffect.exact.random import Keys, mix
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.criteria.base import merged
@@ -70,6 +71,7 @@ def find_patients(
     )
     kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from", "origin", "at_risk")}
     engine.put("cohort", {"row": rows, **kept})
+    follow_matches(engine, design, resolved)
     dense = {name: values.astype(np.float32) for name, values in found.items()}
     return Patients(keys, dense, has_outage, left)
 
@@ -86,7 +88,7 @@ def _placed(engine: Engine, design: Design, resolved: Resolved) -> tuple[Keys, _
         SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day
         FROM matches WHERE {in_sets(design, design.arms)}"""
     )
-    if design.index.washout_days is not UNSET:
+    if design.index.washout_days is not UNSET and not design.takes_all_episodes:
         _skip_to_eligible_start(engine, design)
     if design.entry:
         _start_at_entry(engine, design)
@@ -106,12 +108,14 @@ def _seen_from(day: str) -> str:
 
 def _in_order(found: _Found) -> tuple[Keys, _Found]:
     keys = identifier_hashes(pa.array(found["person"], pa.int64()))
-    order = np.lexsort((found["person"], keys))
+    lots = mix(keys ^ found["day0"].astype(np.uint64))  # so that a patient's first row is any of hers
+    order = np.lexsort((lots, found["person"], keys))
     return keys[order], {name: values[order] for name, values in found.items()}
 
 
 def _witnesses(design: Design, found: _Found) -> Witnesses:
-    rows = np.flatnonzero(found[columns.OBSERVED])[:WITNESSES]
+    rows = np.flatnonzero(found[columns.OBSERVED])
+    rows = rows[np.sort(np.unique(found["person"][rows], return_index=True)[1])][:WITNESSES]
     day0 = found["day0"][rows].astype(np.int64)
     lookback = max(design.index.prior_observation_days, _LEAST_LOOKBACK)
     first_day = day0 + np.maximum(found["observed_from"][rows], -lookback)
@@ -130,23 +134,25 @@ def _find_exposed(engine: Engine, tables: Tables, design: Design) -> None:
     )
 
 
+def _after_washout(design: Design) -> str:
+    """A query of each `person` and `day` on which a record that could be a day 0 ends a washout."""
+    records = f"FROM exposures WHERE is_first OR {design.new_users is not None}"
+    if design.index.washout_days is UNSET:
+        return f"SELECT DISTINCT person, day {records}"
+    return f"""SELECT DISTINCT person, day {records} QUALIFY coalesce(day - max(last_day) OVER (
+        PARTITION BY person ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
+    ) > {design.index.washout_days:d}, true)"""
+
+
 def _skip_to_eligible_start(engine: Engine, design: Design) -> None:
     """Forgets the exposures before the first that ends a washout, in the study period and in observation."""
     first, last = _study_period(design)
     engine.run(
         f"""DELETE FROM exposures USING (
-            SELECT person, min(day) AS day0 FROM (
-                SELECT person, day, max(last_day) OVER (
-                    PARTITION BY person ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING
-                ) AS previous
-                FROM exposures WHERE is_first OR $either
-            ) JOIN observed USING (person)
-            WHERE coalesce(day - previous > $washout, true) AND day BETWEEN $first AND $last
-                AND day BETWEEN {_seen_from("day")} + $prior AND last_day
+            SELECT person, min(day) AS day0 FROM ({_after_washout(design)}) JOIN observed USING (person)
+            WHERE day BETWEEN $first AND $last AND day BETWEEN {_seen_from("day")} + $prior AND last_day
             GROUP BY person
         ) eligible WHERE exposures.person = eligible.person AND day < day0""",
-        either=design.new_users is not None,
-        washout=design.index.washout_days,
         first=first,
         last=last,
         prior=design.index.prior_observation_days,
@@ -169,11 +175,12 @@ def _start_new_users(engine: Engine, design: Design) -> None:
 
 
 def _start_at_entry(engine: Engine, design: Design) -> None:
+    entries = "SELECT person, min(day) FROM exposures WHERE is_first GROUP BY person"
     engine.run(
-        """CREATE TEMP TABLE starts AS
+        f"""CREATE TEMP TABLE starts AS
         SELECT entries.person, day0, true AS is_one_drug, count(day) > 0 AS treated,
             min(day - day0) AS treated_on
-        FROM (SELECT person, min(day) AS day0 FROM exposures WHERE is_first GROUP BY person) entries
+        FROM ({_after_washout(design) if design.takes_all_episodes else entries}) entries(person, day0)
         LEFT JOIN (FROM exposures WHERE NOT is_first) given
             ON given.person = entries.person AND day - day0 BETWEEN 0 AND $landmark
         GROUP BY entries.person, day0""",
@@ -201,10 +208,10 @@ def _end_treatment(engine: Engine, rule: OnTreatment | None) -> None:
 def _followed(engine: Engine, design: Design) -> _Found:
     return engine.arrays(
         f"""WITH censorings AS (
-            SELECT person, min(day) AS censored FROM matches JOIN starts USING (person)
-            WHERE {in_sets(design, design.censoring)} AND day > day0 GROUP BY person
+            SELECT person, day0, min(day) AS censored FROM matches JOIN starts USING (person)
+            WHERE {in_sets(design, design.censoring)} AND day > day0 GROUP BY ALL
         ), spans AS (
-            SELECT person, {_seen_from("day0")} AS first_day, least(last_day, (
+            SELECT person, day0, {_seen_from("day0")} AS first_day, least(last_day, (
                 SELECT min(paused) FROM outages WHERE ends_follow_up = 1 AND resumed > day0
             )) AS last_day
             FROM observed JOIN starts USING (person)
@@ -230,8 +237,8 @@ def _followed(engine: Engine, design: Design) -> _Found:
             {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + at_risk AS {columns.DIED},
             greatest(at_risk - origin, ({columns.DIED} AND $is_from_discharge)::INT) AS {columns.DAYS_AT_RISK}
         FROM aged LEFT JOIN (SELECT person, day AS death FROM deaths) USING (person)
-            LEFT JOIN spans USING (person) LEFT JOIN ends USING (person)
-            LEFT JOIN censorings USING (person) LEFT JOIN discharges USING (person)""",
+            LEFT JOIN spans USING (person, day0) LEFT JOIN ends USING (person)
+            LEFT JOIN censorings USING (person, day0) LEFT JOIN discharges USING (person, day0)""",
         is_from_discharge=design.from_discharge,
         landmark=design.landmark,
         sexes=list(cdm.SEX_CONCEPTS),

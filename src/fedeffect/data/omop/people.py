@@ -33,7 +33,7 @@ def count_people(
     engine: Engine, design: Design, resolved: Resolved, gaps: Mapping[str, list[Outage]]
 ) -> Iterator[Count]:
     """In each arm, and in both. `gaps` are the outages that only some of the other outcomes have."""
-    [(patients, days)] = engine.rows("SELECT count(*), sum(at_risk) FROM cohort")
+    [(patients, days)] = engine.rows("SELECT count(DISTINCT person), sum(at_risk) FROM cohort")
     for name, outages in gaps.items():
         if lost := _days_in(engine, outages):
             yield Count("outages", name, patients * lost // days, patients)
@@ -41,7 +41,7 @@ def count_people(
     for patients, *counts in engine.rows(
         f"""SELECT count(*), {", ".join(f"coalesce(sum(({each})::INT), 0)" for each in _DOUBTS.values())}
         FROM (
-            SELECT *, {_YEAR.format("day0")} AS year, year - born AS age FROM starts
+            SELECT *, {_YEAR.format("day0")} AS year, year - born AS age FROM {_one_each("ASC")}
                 JOIN persons USING (person)
         ) LEFT JOIN cohort USING (person, day0) LEFT JOIN firsts USING (person)
         WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
@@ -49,6 +49,11 @@ def count_people(
     ):
         for reason, count in zip(_DOUBTS, counts, strict=True):
             yield Count(reason, None, count, patients, _COLUMNS.get(reason))
+
+
+def _one_each(order: str) -> str:
+    """Each patient's earliest or latest start, since a doubt's noise hides one count of a patient."""
+    return f"(FROM starts QUALIFY row_number() OVER (PARTITION BY person ORDER BY day0 {order}) = 1)"
 
 
 def _days_in(engine: Engine, outages: list[Outage]) -> int:
@@ -72,7 +77,8 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[C
             count(*) FILTER (day < starts.day0 AND NOT is_undated(day)),
             count(*) FILTER (day = cohort.day0 + at_risk), count(at_risk),
             count(*) FILTER (at_risk - origin < $horizon AND cohort.day0 + at_risk NOT IN ({_END_OF_DATA}))
-        FROM starts LEFT JOIN deaths USING (person) LEFT JOIN cohort USING (person)
+        FROM {_one_each("DESC")} starts LEFT JOIN deaths USING (person)
+            LEFT JOIN cohort ON cohort.person = starts.person AND cohort.day0 = starts.day0
         WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
         horizon=design.horizon,
     ):
@@ -96,8 +102,9 @@ def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int
     Patients who leave go on dying at a steady rate, and so do those whose period ends because the data do.
     """
     [(soon, later)] = engine.rows(
-        f"""SELECT count(*) FILTER (day - last_day <= $days AND day <= day0 + origin + $horizon),
-            count(*) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
+        f"""SELECT count(DISTINCT person) FILTER (day - last_day <= $days
+                AND day <= day0 + origin + $horizon),
+            count(DISTINCT person) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
         FROM cohort JOIN observed USING (person) JOIN deaths USING (person) JOIN {ARMS} USING (person)
         WHERE treated = coalesce($arm::BOOLEAN, treated) AND last_day = day0 + at_risk
             AND at_risk - origin < $horizon AND day > last_day AND last_day NOT IN ({_END_OF_DATA})""",

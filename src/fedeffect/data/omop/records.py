@@ -41,7 +41,7 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     engine.run(
         """CREATE TEMP TABLE named AS
         SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin
-        FROM matches JOIN cohort USING (person) WHERE day <= day0 + at_risk"""
+        FROM cohort_matches"""
     )
     yield from _entries(
         engine,

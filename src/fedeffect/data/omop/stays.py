@@ -36,12 +36,12 @@ def stay_sets(design: Design, resolved: Resolved) -> list[str]:
 
 
 def find_discharges(engine: Engine, design: Design, resolved: Resolved) -> None:
-    """Fills `discharges (person, discharged)`, with the last day of the episode that holds day 0.
+    """Fills `discharges (person, day0, discharged)`, with the last day of the episode that holds each day 0.
 
     Admissions on consecutive days are one stay. Other visits are one only if they overlap, since a return to
-    the emergency room on the next day is an outcome.
+    the emergency room on the next day is an outcome. A transfer is no new day 0.
     """
-    engine.run("CREATE OR REPLACE TEMP TABLE discharges (person BIGINT, discharged BIGINT)")
+    engine.run("CREATE OR REPLACE TEMP TABLE discharges (person BIGINT, day0 INTEGER, discharged BIGINT)")
     if names := stay_sets(design, resolved):
         is_admission = not {INPATIENT, EMERGENCY_AND_INPATIENT}.isdisjoint(
             resolved.members[names[0]].tolist()
@@ -50,23 +50,31 @@ def find_discharges(engine: Engine, design: Design, resolved: Resolved) -> None:
             f"""SELECT person, day AS first_day, last_day FROM matches WHERE {_are_stays(design, names)}"""
         )
         engine.run(
-            f"""INSERT INTO discharges SELECT person, last_day
+            f"""INSERT INTO discharges SELECT person, day0, last_day
             FROM ({merged(spans, "0" if is_admission else "(-1)")}) JOIN starts USING (person)
-            WHERE day0 BETWEEN first_day AND last_day"""
+            WHERE day0 BETWEEN first_day AND last_day;
+            DELETE FROM starts WHERE (person, day0) IN (
+                SELECT person, day0 FROM discharges
+                QUALIFY day0 > min(day0) OVER (PARTITION BY person, discharged)
+            )"""
         )
 
 
-def drop_transfers(engine: Engine, design: Design, resolved: Resolved) -> None:
-    """No part of the entry episode after day 0 is an outcome. A `next` set has only what comes after it."""
+def follow_matches(engine: Engine, design: Design, resolved: Resolved) -> None:
+    """Makes the view `cohort_matches`, of each row's `matches` up to the end of its follow-up.
+
+    No part of the entry episode after day 0 is an outcome. A `next` set has only what comes after it.
+    """
+    is_transfer = "false"
     if names := stay_sets(design, resolved)[1:]:
-        later = [name for name in names if design.concepts[name].next]
-        engine.run(
-            f"""DELETE FROM matches USING (FROM discharges JOIN starts USING (person)) stays
-            WHERE matches.person = stays.person AND day <= discharged AND (
-                list_contains($later::BIGINT[], place) OR (day > day0 AND {_are_visits(design, names)})
-            )""",
-            later=design.places(later),
-        )
+        later = design.places(name for name in names if design.concepts[name].next)
+        is_transfer = f"""day <= discharged
+            AND (list_contains({later}::BIGINT[], place) OR (day > day0 AND {_are_visits(design, names)}))"""
+    engine.run(
+        f"""CREATE TEMP VIEW cohort_matches AS FROM matches
+        JOIN (FROM cohort LEFT JOIN discharges USING (person, day0)) USING (person)
+        WHERE day <= day0 + at_risk AND ({is_transfer}) IS NOT TRUE"""
+    )
 
 
 def _are_stays(design: Design, names: list[str]) -> str:

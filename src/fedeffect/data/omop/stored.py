@@ -18,6 +18,7 @@ from fedeffect.study.omop import columns
 from fedeffect.study.omop.events import Events
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold
 from fedeffect.support import checked
+from fedeffect.support.caching import cached_property
 
 FILES = ("keys", "dense", "sparse", "members", *history.FILES)
 
@@ -50,7 +51,7 @@ class StoredCohort:
         design = manifest.design
         self.history = history.StoredHistory(folder, self._sums, len(design.windows))
         usable = [name for name in design.named if name not in manifest.problems]
-        numbers = [*manifest.dense, columns.FOLLOWED, *self.measurements()]
+        numbers = [*manifest.dense, columns.FOLLOWED, *filter(columns.measured, manifest.sparse)]
         numbers += [column for name in usable for column in design.columns_of(name)]
         self.kinds: Mapping[str, Kind] = {**dict.fromkeys(numbers, "number"), columns.SEX: "text"}
         self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
@@ -102,8 +103,26 @@ class StoredCohort:
         return self._dense(columns.DAYS_AT_RISK, start, stop), self._dense(columns.DIED, start, stop) == 1
 
     def measurements(self) -> dict[str, int]:
-        spans = self.manifest.sparse.items()
-        return {column: stop - start for column, (start, stop) in spans if columns.measured(column)}
+        return self._measured
+
+    @cached_property
+    def _measured(self) -> dict[str, int]:
+        spans = {column: span for column, span in self.manifest.sparse.items() if columns.measured(column)}
+        if self._patients is None:
+            return {column: stop - start for column, (start, stop) in spans.items()}
+        rows = ((column, self._read("sparse", ENTRY, *span)["row"]) for column, span in spans.items())
+        return {column: len(self.patients_of(each)) for column, each in rows}
+
+    def patients_of(self, rows: NDArray[np.integer]) -> NDArray[np.integer]:
+        """A number for each patient who has one of these rows."""
+        return rows if self._patients is None else np.unique(self._patients[rows])
+
+    @cached_property
+    def _patients(self) -> NDArray[np.int32] | None:
+        """Of each row, unless nobody has two."""
+        keys = self.keys(0, self.rows)
+        is_new = np.append(True, keys[1:] != keys[:-1])
+        return None if is_new.all() else is_new.cumsum(dtype=np.int32)
 
     def members(self, name: str) -> NDArray[np.int64]:
         """The concepts to which a set resolves here."""

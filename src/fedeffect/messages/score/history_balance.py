@@ -41,10 +41,10 @@ def flag_noise(model: SparseModel) -> Floats:
 def arm_scales(plan: ScorePlan) -> Floats:
     """(2, arms): what a row adds before weighting, and for each unit of its weight.
 
-    Either way a usual row adds about 1, and the arms add as much as each other.
+    Either way a usual patient adds about 1, and the arms add as much as each other.
     """
     rows = np.maximum(floats(plan.populations[0].rows), 1.0)
-    before = floats([-1.0, 1.0]) * np.sqrt(rows[::-1] / rows)
+    before = floats([-1.0, 1.0]) * np.sqrt(rows[::-1] / rows) / plan.rows_hidden
     return np.array([before, before / plan.headline.usual_weight])
 
 

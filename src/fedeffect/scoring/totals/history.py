@@ -29,7 +29,7 @@ def balance_entries(
         count = values.shape[1]
         flags = source.flags(start, start + count, model.histories).only(model.checked)
         flags = flags.extended(np.zeros((count, 1), np.int32), 1)
-        furthest = FURTHEST / distances(flags, noise, negated)
+        furthest = FURTHEST * source.shares(start, start + count) / distances(flags, noise, negated)
         sums = np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
         return np.where(negated, sums[:, -1:] - sums, sums)
 

@@ -59,7 +59,9 @@ class _Meanings:
         self.marked, self.qualified = _inverted(self.marks), _inverted(self.settings)
         self.sets = {concepts for _, concepts in (*self.marked, *self.qualified)}
         events = (cohort.events(name, 0, cohort.rows) for name in design.outcomes if name in self.settings)
-        rows = np.concatenate([np.zeros(0, np.intp), *(each.rows for each in events if each)])
+        rows = np.concatenate(
+            [np.zeros(0, np.intp), *(cohort.patients_of(each.rows) for each in events if each)]
+        )
         self.most_events = int(np.bincount(rows).max(initial=1))
         """The most outcomes with a setting that any one patient has. It moves no more of them for her."""
         self.rules = tuple(rule for rule in design.rules if rule != columns.NO_PRIOR_OUTCOME)

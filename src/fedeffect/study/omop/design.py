@@ -110,6 +110,10 @@ class Design(Struct, frozen=True, dict=True):
         return self.index.landmark_days or 0
 
     @property
+    def takes_all_episodes(self) -> bool:
+        return bool(self.entry and self.entry.episodes == "all")
+
+    @property
     def last_start(self) -> int:
         """The last day on which an entry's treatment can start, and still be known by the landmark."""
         return self.landmark - self.definitions.days_ahead(self.arms[1])

@@ -129,7 +129,7 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
 
 
 class CohortTable(Table, Protocol):
-    """One row for each patient who has a day 0. `columns` names what can be read from it."""
+    """One row for each day 0. A patient's rows have one key. `columns` names what can be read from it."""
 
     @property
     def history(self) -> History: ...
@@ -144,4 +144,4 @@ class CohortTable(Table, Protocol):
         """Each row's last day at risk if no outcome ends it, and whether death does."""
 
     def measurements(self) -> dict[str, int]:
-        """Each measurement's column, with the number of rows that have a value."""
+        """Each measurement's column, with the number of patients who have a value."""

@@ -204,6 +204,8 @@ def _with_folded_sections(study: Study) -> Study:
     entry = study.entry
     assert entry
     entry = replace(entry, event=fold(entry.event), treatment=fold(entry.treatment))
+    if entry.episodes == "first":
+        entry = replace(entry, episodes=UNSET)
     return replace(study, entry=_with_folded_lists(entry))
 
 

@@ -74,6 +74,8 @@ class Entry(_Index, frozen=True, kw_only=True):
     event: str
     treatment: str
     landmark_days: Days
+    episodes: Literal["first", "all"] | UnsetType = UNSET
+    """With "all", each episode of the event is a row with its own day 0."""
 
 
 class Lookback(Section, frozen=True, kw_only=True):

@@ -38,8 +38,15 @@ def _strategies(design: Design) -> Iterator[str]:
     first, second = design.arms
     if design.entry:
         still = "in hospital" if design.from_discharge else "at risk"
+        start = "a patient's first record"
+        if design.takes_all_episodes:
+            start = "the start of each episode"
+            yield (
+                f"Every episode of {first} is a row, and the figures are for episodes. The intervals allow "
+                "for a patient's episodes being alike."
+            )
         yield (
-            f"Day 0 is a patient's first record of {first}. Those given {second} by day {design.landmark} "
+            f"Day 0 is {start} of {first}. Those given {second} by day {design.landmark} "
             f"are compared with the rest, among those still {still} after that day."
         )
     else:
@@ -56,7 +63,9 @@ def _eligibility(design: Design) -> Iterator[str]:
         f", with day 0 from {index.study_period[0]} to {index.study_period[1]}" if index.study_period else ""
     )
     yield f"Patients need {index.prior_observation_days} days of prior observation{period}."
-    if index.washout_days is not UNSET:
+    if index.washout_days is not UNSET and design.takes_all_episodes:
+        yield f"An episode counts only if it follows {index.washout_days} days that no such record covers."
+    elif index.washout_days is not UNSET:
         yield (
             "If the first record fails that, day 0 is the first that does not, and that follows "
             f"{index.washout_days} days that no such record covers."

@@ -46,7 +46,7 @@ def write(
         offered = set(network.treatments)
         questions = {name: q for name, q in QUESTIONS.items() if {q.target, q.comparator} <= offered}
     chosen = network.chosen(sites)
-    _claim(network, folder)
+    claim(network, folder)
     sums = {}
     for site in chosen:
         # An interrupted run leaves no short table.
@@ -72,7 +72,7 @@ def write(
     return truths
 
 
-def _claim(network: Network, folder: Path) -> None:
+def claim(network: object, folder: Path) -> None:
     """Takes an empty folder, or one with some of this very network, whose truths therefore still hold."""
     folder.mkdir(parents=True, exist_ok=True)
     mark = folder / f"{MARK}-{sha256(repr(network).encode()).hexdigest()[:16]}"

@@ -34,6 +34,7 @@ _STARTS, _COLUMNS, _WEIGHTS, _BREADTH = range(4)
 
 def answer(request: Request, source: CohortHistory, site: str) -> Vector:
     """Exact sums in the request's layout. They still need the floor and the noise."""
+    source = source.one_row_each()
     every = pages(source.cohort, request.problem, source.cohort.rows)
     sums = added(_of_page(request, source.of_page(page), site) for page in every)
     return request.layout.pack(sums.pop("arms"), sums)

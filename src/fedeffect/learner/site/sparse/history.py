@@ -7,15 +7,31 @@ import numpy as np
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.flat import spill
-from fedeffect.cohort.model_rows import Cohort
+from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message, sha256
 from fedeffect.exact.sparse import SparseFlags, Whole
 from fedeffect.learner.site.pages import Page
 from fedeffect.messages.learner.sparse.columns import Histories
 from fedeffect.study.omop.events import History, Rows
+from fedeffect.support.caching import cached_property
 
 BLOCK_ROWS = 2048
 _TABLE_ROWS = 4096  # read at a time, since a block of a narrow cohort may span much of the table
+
+
+@dataclass(frozen=True)
+class _FirstRows(Derived):
+    firsts: Rows
+
+    @property
+    def rows(self) -> int:
+        return len(self.firsts)
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        wanted = self.firsts[start:stop]
+        rows = self.cohort.read(int(wanted[0]), int(wanted[-1]) + 1)
+        return ModelRows(**{name: each.compress(rows.first, axis=-1) for name, each in vars(rows).items()})
 
 
 @dataclass(frozen=True)
@@ -25,12 +41,44 @@ class CohortHistory:
     table_rows: Callable[[int, int], Rows]  # of a range of the cohort's rows
     name: str
     """It differs between any two cohorts, or encodings, that may share a workspace."""
+    has_repeats: bool = False
+    """Whether any patient has several rows."""
 
     def of_page(self, page: Page) -> "CohortHistory":
         def table_rows(start: int, stop: int) -> Rows:
             return self.table_rows(page.start + start, page.start + stop)
 
         return CohortHistory(page, self.history, table_rows, f"{self.name} {page.start} {page.stop}")
+
+    @cached_property
+    def _edges(self) -> Rows:
+        """The first row of each patient, and then the number of rows."""
+
+        def found() -> Rows:
+            firsts = (self.cohort.read(*span).first for span in spans(self.cohort.rows))
+            return np.flatnonzero(np.concatenate([*firsts, [True]]))
+
+        return self.cohort.workspace.memo.recall((self.name, "first rows"), found)
+
+    def shares(self, start: int, stop: int) -> Floats:
+        """For each of these rows, one over the number of its patient's rows."""
+        if not self.has_repeats:
+            return np.ones(stop - start)
+        later = np.searchsorted(self._edges, np.arange(start, stop), "right")
+        return 1 / (self._edges[later] - self._edges[later - 1])
+
+    def one_row_each(self) -> "CohortHistory":
+        """A patient's first row is any of hers. So a sum over these that hides a row hides a patient."""
+        if not self.has_repeats:
+            return self
+        firsts = self._edges[:-1]
+
+        def table_rows(start: int, stop: int) -> Rows:
+            return self.table_rows(int(firsts[start]), int(firsts[stop - 1]) + 1)[
+                firsts[start:stop] - firsts[start]
+            ]
+
+        return CohortHistory(_FirstRows(self.cohort, firsts), self.history, table_rows, f"{self.name} firsts")
 
     def patients(self, rows: int, bits: int) -> Whole:
         """Of the leading rows, in each cell."""

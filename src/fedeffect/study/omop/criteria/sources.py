@@ -67,7 +67,8 @@ class Records(Criterion, frozen=True):
     """These two name codesets, for a record's concept and its source concept. Empty for any."""
 
     def query(self, rows: str, scope: Scope) -> str:
-        records = scope.records(self.table, codeset_name(self.concepts or self.sources), not self.concepts)
+        is_by_source = bool(self.sources and not self.concepts)
+        records = scope.records(self.table, codeset_name(self.concepts or self.sources), is_by_source)
         has_source = "true"
         if self.concepts and self.sources:
             has_source = f"source IN (FROM {scope.members(codeset_name(self.sources))})"

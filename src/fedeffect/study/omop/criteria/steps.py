@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from fedeffect.study.omop.criteria.base import COLUMNS, Criterion, Naming, Read, Reads, Scope, merged, whole
-from fedeffect.study.omop.sections import EPOCH, LONGEST_DAYS, Day, Days
+from fedeffect.study.omop.sections import EPOCH, LONGEST_DAYS, Days
 
 _TIES = ", ".join(dict.fromkeys(["id", *COLUMNS]))
 
@@ -81,7 +81,7 @@ class Ends(Criterion, frozen=True):
     """Moves each episode's last day to so many days after its start, its end or that of its observation."""
 
     after: Literal["start", "end", "observation"]
-    days: Day = 0
+    days: Annotated[int, Meta(ge=-1_000_000, le=1_000_000)] = 0
 
     def query(self, rows: str, scope: Scope) -> str:
         day = {"start": "day", "end": "last_day", "observation": "last_observed"}[self.after]
