@@ -37,7 +37,7 @@ class _Program(NamedTuple):
 def fused(function: Function) -> Function:
     """The last axis of each positional array runs over the rows, and the first argument is such an array.
 
-    Floats, and arrays that are passed by keyword, hold for all the rows. Such an array with one axis can be
+    Floats, and arrays that are passed by keyword, hold for all the rows. A line of such an array can be
     indexed by the rows' numbers, if none is negative. Any other argument must be hashable, and may choose
     between branches. The function returns an array or a tuple of them, and may use what `Traced` has.
     """
@@ -76,6 +76,13 @@ def fused(function: Function) -> Function:
         return tuple(results) if program.is_tuple else results[0]
 
     return cast(Function, run)
+
+
+def look_up(table: NDArray[Any], places: NDArray[np.integer]) -> NDArray[Any]:
+    """`table[places]`, for a table that is a constant of a fused function."""
+    if not isinstance(places, Traced):
+        return table[places]
+    return places.trace.apply(Op.LOOK_UP, table.dtype, places, line=places.trace.hold(table.tolist()))
 
 
 def _compiled(function: Callable[..., Any], kinds: tuple[Hashable, ...], names: tuple[str, ...]) -> _Program:

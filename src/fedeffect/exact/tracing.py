@@ -39,9 +39,11 @@ class Trace:
         return self.nodes.setdefault(node, len(self.nodes))
 
     def argument(self, op: Op, array: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> "Traced":
-        nodes = np.array([self.node(Node(op, (), array, line)) for line in range(np.prod(shape, dtype=int))])
+        nodes = np.array(
+            [self.node(Node(op, (), array, line)) for line in range(np.prod(shape, dtype=int))], int
+        )
         nodes.setflags(write=False)
-        return Traced(self, nodes.reshape(shape), dtype, array if op == Op.CONSTANT else None)
+        return Traced(self, nodes.reshape(shape), dtype)
 
     def traced(self, value: Any) -> "Traced":
         if isinstance(value, Traced):
@@ -59,7 +61,7 @@ class Trace:
     def apply(self, op: Op, dtype: Any, *operands: Any, array: int = 0, line: int = 0) -> "Traced":
         each = np.broadcast(*(self.traced(operand).nodes for operand in operands))
         nodes = [self.node(Node(op, tuple(map(int, its)), array, line)) for its in each]
-        return Traced(self, np.reshape(nodes, each.shape), np.dtype(dtype))
+        return Traced(self, np.array(nodes, int).reshape(each.shape), np.dtype(dtype))
 
     def program(self, results: Sequence[Node]) -> NDArray[np.int32]:
         """A step is an operation, the slot of its value, three operands' slots, an array and a line.
@@ -78,7 +80,7 @@ class Trace:
             steps.append([op, slots[at], *[*map(slots.get, operands), 0, 0, 0][:3], array, line])
             ended = {each for each in operands if last_use[each] == at} | ({at} - last_use.keys())
             free += sorted(slots[each] for each in ended if nodes[each].op != Op.CONSTANT)
-        return np.array(steps, np.int32)
+        return np.array(steps, np.int32).reshape(-1, 7)
 
 
 def _depth_first(nodes: Sequence[Node], first_result: int) -> Iterator[int]:
@@ -106,23 +108,24 @@ class Traced(NDArrayOperatorsMixin):
     The kernel holds every value as a double, so whole numbers must stay within their type, and under 2**53.
     """
 
-    def __init__(self, trace: Trace, nodes: Any, dtype: np.dtype[Any], table: int | None = None) -> None:
+    def __init__(self, trace: Trace, nodes: Any, dtype: np.dtype[Any]) -> None:
         if dtype.kind == "f" and dtype != np.float64:
             raise TypeError("a fused function computes in double precision")
-        self.trace, self.nodes, self.dtype, self._table = trace, np.asarray(nodes), dtype, table
+        self.trace, self.nodes, self.dtype = trace, np.asarray(nodes), dtype
 
     def __getitem__(self, at: Any) -> "Traced":
         if not isinstance(at, Traced):
             return Traced(self.trace, self.nodes[at], self.dtype)
-        if self._table is None or self.nodes.ndim != 1 or at.dtype.kind == "b":
-            raise TypeError("only a keyword argument with one axis can be looked up, and only by numbers")
-        return self.trace.apply(Op.LOOK_UP, self.dtype, at, array=self._table)
+        op, _, array, line = [*self.trace.nodes][self.nodes.flat[0]]
+        if op != Op.CONSTANT or not array or self.nodes.ndim != 1 or (np.diff(self.nodes) != 1).any():
+            raise TypeError("only a line of a keyword argument can be looked up")
+        return self.trace.apply(Op.LOOK_UP, self.dtype, at, array=array, line=line)
 
     def __setitem__(self, at: Any, value: "Traced") -> None:
         self.nodes[at] = value.astype(self.dtype).nodes
 
     def __len__(self) -> int:
-        if self.nodes.ndim < 2 and self._table is None:
+        if self.nodes.shape == (1,):
             raise TypeError("a fused function cannot count its rows")
         return len(self.nodes)
 
@@ -147,7 +150,7 @@ class Traced(NDArrayOperatorsMixin):
             return NotImplemented
         if ufunc is np.add and dtype.kind == "b":
             raise TypeError("a fused function joins flags with |")
-        if dtype.kind == "i":  # a whole number has no negative zero
+        if dtype.kind == "i" and ufunc is np.multiply:  # a whole number has no negative zero
             found = self.trace.apply(Op.ADD, dtype, found, 0.0)
         if out:
             out[0][...] = found
@@ -180,7 +183,7 @@ class Traced(NDArrayOperatorsMixin):
             found = np.not_equal(self, 0)
         elif np.dtype(dtype).kind != "f" and self.dtype.kind == "f":
             found = self.trace.apply(Op.TRUNC, dtype, self)
-        return Traced(self.trace, found.nodes, np.dtype(dtype), self._table)
+        return Traced(self.trace, found.nodes, np.dtype(dtype))
 
     def sum(self, axis: int) -> Any:
         if self.dtype.kind == "f":
@@ -206,7 +209,7 @@ def _flag(value: Any) -> Any:
 
 
 _REWRITTEN: dict[Any, Callable[..., Any]] = {
-    np.negative: lambda x: x * -1.0,
+    np.negative: lambda x: x * -1,
     np.square: lambda x: x * x,
     np.greater: lambda x, y: np.less(y, x),
     np.greater_equal: lambda x, y: np.less_equal(y, x),

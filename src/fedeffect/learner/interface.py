@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.blocks import Span
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats
 from fedeffect.study.model import Estimand
 
@@ -65,6 +66,12 @@ class Fitted:
             return parts[0] if len(parts) == 1 else np.concatenate(parts, axis=-1)
 
         return cls(**join([vars(fitted) for fitted, _ in pieces]))
+
+
+@fused
+def in_own_arm(treated: NDArray[Any], by_arm: Floats) -> Floats:
+    """Each row's value, from (arms, ..., rows), or from (arms, ..., 1) if an arm's rows share it."""
+    return np.where(treated, by_arm[1], by_arm[0])
 
 
 def members_of(estimand: Estimand, propensity: Floats, treated: NDArray[Any]) -> Floats:

@@ -51,12 +51,12 @@ KERNEL void load_line(const void *restrict line, char type, Size count, double *
 
 /* NumPy's result for a number that does not fit is its platform's, so any will do. */
 INLINE int32_t narrow(double x) { return (int32_t)within(x, INT32_MIN, INT32_MAX); }
-INLINE int64_t wide(double x) { return (int64_t)within(x, -0x1p62, 0x1p62); }
+INLINE uint64_t wide(double x) { return whole_number(within(x, -0x1p62, 0x1p62)); }
 
 KERNEL void store_line(const double *restrict x, char type, Size count, void *restrict line) {
     switch (type) {
         BY_ROW('d', ((double *)line)[i] = x[i])
-        BY_ROW('q', ((int64_t *)line)[i] = wide(x[i]))
+        BY_ROW('q', ((uint64_t *)line)[i] = wide(x[i]))
         BY_ROW('i', ((int32_t *)line)[i] = narrow(x[i]))
         BY_ROW('h', ((int16_t *)line)[i] = (int16_t)narrow(x[i]))
     default:
@@ -79,12 +79,12 @@ KERNEL Status step_by_row(const Step *step, const Slot *slots, const Lines *arra
         for (Size at = 0; at < count * array->size; at += 64) __builtin_prefetch(line + (row + count) * array->size + at, 0, 2);
         return load_line(line + row * array->size, array->type, count, to), DONE;
     }
-    const double *restrict x = spread(slots[step->operands[0]], spare[0]), *series = (const double *)line;
+    const double *restrict x = spread(slots[step->operands[0]], spare[0]), *table = (const double *)line;
     uint64_t sum = 0;
     switch (step->op) {
     case STORE: store_line(x, array->type, count, line + row * array->size); break;
     case SUM:
-        for (Size i = 0; i < count; i++) sum += (uint64_t)wide(x[i]);
+        for (Size i = 0; i < count; i++) sum += wide(x[i]);
         *(uint64_t *)line += sum;
         break;
     case BINCOUNT: {
@@ -94,11 +94,11 @@ KERNEL Status step_by_row(const Step *step, const Slot *slots, const Lines *arra
         break;
     }
     case LOOK_UP:
-        if (!places_of(x, count, array->lines, places)) return OUT_OF_RANGE;
-        for (Size i = 0; i < count; i++) to[i] = ((const double *)array->at)[places[i]];
+        if (!places_of(x, count, array->lines - step->line, places)) return OUT_OF_RANGE;
+        for (Size i = 0; i < count; i++) to[i] = table[places[i]];
         break;
-    case EXP: exponential(series + 3, (Size)*series - 2, series + 1, x, count, to); break;
-    case LOG: logarithm(series + 3, (Size)*series - 2, series + 1, x, count, to); break;
+    case EXP: exponential(table + 3, (Size)*table - 2, table + 1, x, count, to); break;
+    case LOG: logarithm(table + 3, (Size)*table - 2, table + 1, x, count, to); break;
         BY_ROW(SQRT, to[i] = sqrt(x[i]))
         BY_ROW(RINT, to[i] = rint(x[i]))
         BY_ROW(TRUNC, to[i] = trunc(x[i]) + 0.0)

@@ -36,8 +36,11 @@ KERNEL void update(double *c, Strided a, const double *b, double sign, Size stri
         for (Size left = 0; left < n; left += BAND) {
             const Size depth = least(REACH, k - first), wide = least(BAND, n - left);
             if (wide < BAND) memset(band, 0, depth * BAND * sizeof *band);
-            for (Size at = 0; at < depth; at++)
-                for (Size j = 0; j < wide; j++) band[at * BAND + j] = sign * b[(first + at) * stride + left + j];
+            for (Size at = 0; at < depth; at++) {
+                const double *line = b + (first + at) * stride + left;
+                for (Size j = 0; j < BAND && left + 128 < n; j += 8) __builtin_prefetch(line + 96 + j, 0, 2);
+                for (Size j = 0; j < wide; j++) band[at * BAND + j] = sign * line[j];
+            }
             for (Size i = 0; i < (upper ? least(m, left + wide) : m); i += 4)
                 EACH(more, VECTORS) if ((wide - 1) / DOUBLES == more)
                     update_tile(c + i * stride + left, stride, least(4, m - i), wide, from(a, i, first), band, depth,

@@ -2,8 +2,19 @@
 
 static const double ROW_ONE = 1 << 20;
 
+#if WIDTH == 64
 /* Without the addition, GCC makes this one call that it cannot vectorise. */
 INLINE uint64_t whole_number(double x) { return (uint64_t)(int64_t)(rint(x) + 0.0); }
+#else
+/* Narrower vectors have no such conversion. So each half of the number is rounded into the lowest bits of a sum. */
+INLINE uint64_t whole_number(double x) {
+    const double high = x * 0x1p-32 + WHOLE, low = x - (high - WHOLE) * 0x1p32 + WHOLE;
+    uint64_t high_bits, low_bits;
+    memcpy(&high_bits, &high, sizeof high), memcpy(&low_bits, &low, sizeof low);
+    return (high_bits << 32) + low_bits - WHOLE_BITS;
+}
+#endif
+
 INLINE double within(double x, double low, double high) { return x = x > low ? x : low, x < high ? x : high; }
 
 KERNEL void masked_sums(const uint8_t *masks, Size count, const double *values, Size rows, uint64_t *sums) {
@@ -24,7 +35,7 @@ INLINE void add_moments(const double (*terms)[STRETCH + 1], Size count, uint64_t
     static const int LEFT[] = {0, 0, 0, 0, 1, 1, 1, 2, 2, 3, 4, 5}, RIGHT[] = {0, 1, 2, 3, 1, 2, 3, 2, 3, 3, 4, 5};
     uint64_t sums[MOMENTS] = {0};
     for (Size i = 0; i < count; i++) {
-        EACH(t, 6) sums[t] += (uint64_t)(int64_t)terms[t][i];
+        EACH(t, 6) sums[t] += whole_number(terms[t][i]);
         EACH(p, 12) sums[6 + p] += whole_number(terms[LEFT[p]][i] / ROW_ONE * terms[RIGHT[p]][i]);
     }
     for (int at = 0; at < MOMENTS; at++) total[at] += sums[at];
@@ -87,13 +98,17 @@ KERNEL Status binned_sums(const int16_t *bins, const uint8_t *treated, const dou
 KERNEL void exposures(const uint8_t *treated, const double *weights, const double *times, Size rows, const double *table,
                       Size width, const int64_t *columns, const double *most, const double *starts, const double *paces,
                       const double *rates, Size intervals, uint64_t *sums, double *restrict totals) {
+    int is_in_order = 1;
+    for (Size row = 0; row < rows; row++) is_in_order &= columns[row] == row;
     for (Size row = 0; row < rows; row += STRETCH)
         for (Size k = 0; k < intervals; k++) {
             const double start = starts[k], pace = paces[k], rate = rates[k];
             const Size length = least(STRETCH, rows - row);
-            double factors[STRETCH];
+            double taken[STRETCH];
+            const double *factors = is_in_order ? table + k * width + row : taken;
             uint64_t both = 0, of_treated = 0;
-            for (Size i = 0; i < length; i++) factors[i] = table[k * width + columns[row + i]];
+            if (is_in_order) for (Size i = 0; i < length; i += 8) __builtin_prefetch(factors + length + i, 0, 2);
+            else for (Size i = 0; i < length; i++) taken[i] = table[k * width + columns[row + i]];
             for (Size i = 0, r = row; i < length; i++, r++) {
                 const double factor = factors[i] < most[r] ? factors[i] : most[r];
                 const double weighted = weights[r] * factor * within((times[r] - start) * pace, 0, 1);

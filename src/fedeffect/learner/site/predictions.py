@@ -8,6 +8,7 @@ import numpy as np
 from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, expit, floats, logit
 from fedeffect.exact.rows import Shorts
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.learner.site.own_effects import OwnColumns, OwnDesign, as_column, mean_of
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner import fourier
@@ -86,7 +87,9 @@ class Predictions:
     def own(self) -> OwnColumns:
         """The outcome's, in each row's own arm."""
         basis = self.design.basis
-        return OwnColumns.of(self.sample.features(basis), basis, observed(self.own_predictors, self.treated))
+        return OwnColumns.of(
+            self.sample.features(basis), basis, in_own_arm(self.treated, self.own_predictors)
+        )
 
     @cached_property
     def unbalanced(self) -> Weights:
@@ -99,12 +102,6 @@ class Predictions:
         midway = np.array([shared[0] + shared[1] for shared in self.shared[GUIDES]]) / 2
         centred = midway - self.models.centres[GUIDES, None]
         return self.sample.with_codes(fourier.with_predictors(self.sample.codes, centred))
-
-
-@fused
-def observed(by_arm: Floats, treated: Shorts) -> Floats:
-    """Each row's value in its own arm."""
-    return np.where(treated, by_arm[1], by_arm[0])
 
 
 @fused

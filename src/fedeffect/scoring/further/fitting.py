@@ -6,11 +6,12 @@ columns is bounded as the main models' terms are. In a fit, she counts for less 
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
-from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp
-from fedeffect.exact.features import FULL_SCALE
+from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp, Places
+from fedeffect.exact.fused import fused, look_up
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.site.own_effects import OwnColumns
@@ -19,7 +20,7 @@ from fedeffect.messages.learner.further import Column, Regression, Request
 from fedeffect.messages.learner.request import LARGEST_RESIDUAL, triangle
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.further.ends import End
-from fedeffect.scoring.further.predictors import Design
+from fedeffect.scoring.further.predictors import MOST_PREDICTOR, Design
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
@@ -28,12 +29,17 @@ _STARTS = np.square(np.arange(_PIECES + 1) / _PIECES)
 """Of the pieces of follow-up in which a site has a free baseline hazard. The early ones are short."""
 _LEAST_TIME = 0.001  # of the horizon, so that an event at the start has some time at risk
 _LEVEL_STEPS = 3
-_MOST_PREDICTOR = 12.0
+_SCREENED = 12  # regressions at a time, which share a pass over the candidates
 
 
 def fitting_sums(request: Request, cohort: Cohort) -> Vector:
+    columns = [column for each in request.regressions for column in each.columns]
+    columns += request.factors.candidates if request.stage == "screen" else ()
+
     def of_page(start: int, stop: int) -> Sums:
-        page = _Page(cohort.block(start, stop, ()), Design(request.factors, cohort.read(start, stop)))
+        page = _Page(
+            cohort.block(start, stop, ()), Design(request.factors, cohort.read(start, stop), columns)
+        )
         patients = {"arms": floats(page.design.sample.patients)}
         if request.stage == "count":
             return patients | {"counts": floats(list(page.counts()))}
@@ -64,11 +70,14 @@ class _Page:
 
     def screen(self, request: Request) -> Sums:
         candidates = self.design.columns(((), *request.factors.candidates))
-        gradients, information = [], []
-        for regression in request.regressions:
-            residuals, weights = self._residuals(regression, np.zeros(len(self._shares)), self._shares)
-            gradients.append(candidates.sums(residuals[None])[0, 1:])
-            information.append(total(weights))
+        gradients, information, nothing = list[Floats](), list[Floats](), np.zeros(len(self._shares))
+        for first in range(0, len(request.regressions), _SCREENED):
+            some = request.regressions[first : first + _SCREENED]
+            residuals = np.empty((len(some), len(nothing)))
+            for own, regression in zip(residuals, some, strict=True):
+                own[:], weights = self._residuals(regression, nothing, self._shares)
+                information.append(total(weights))
+            gradients.extend(candidates.sums(residuals)[:, 1:])
         gram = self._curvature(candidates, self._shares)
         return {"gram": gram, "gradients": floats(gradients), "information": floats(information)}
 
@@ -78,8 +87,9 @@ class _Page:
             with_constant: tuple[Column, ...] = ((), *regression.columns)
             columns = self.design.columns(with_constant)
             (predictor,) = columns.predict(floats([[0.0, *regression.coefficients]]))
-            predictor = predictor.clip(-_MOST_PREDICTOR, _MOST_PREDICTOR)
-            worth = self._shares / _lengths(columns, np.append(np.inf, request.sizes(regression.columns)))
+            sizes = np.append(np.inf, request.sizes(regression.columns))
+            (squared_lengths,) = self.design.squares(with_constant).predict(1 / np.square(sizes)[None])
+            predictor, worth = _held(predictor, self._shares, squared_lengths)
             residuals, weights = self._residuals(regression, predictor, worth)
             sums[f"gradient {at}"] = columns.sums(residuals[None])[0, 1:]
             sums[f"curvature {at}"] = self._curvature(columns, weights)
@@ -109,13 +119,11 @@ class _Page:
                 labels = floats(followed.ending == np.uint8(Ending.CENSORED))
             means = variances = _expected_events(predictor, labels * worth, worth, followed)
         elif regression.link == "logistic":
-            means = _chances(predictor, labels, worth)
-            variances = means * (1 - means)
+            means, variances = _chances(predictor, labels, worth)
         else:
             means = predictor + dot(worth, labels - predictor) / (total(worth) + 1e-9)
             variances = np.ones(len(means))
-        residuals = worth * (labels - means).clip(-LARGEST_RESIDUAL, LARGEST_RESIDUAL)
-        weights = worth * np.minimum(variances, LARGEST_RESIDUAL)
+        residuals, weights = _bounded(labels, means, variances, worth)
         return residuals - weights * (total(residuals) / (total(weights) + 1e-9)), weights
 
     @cached_property
@@ -124,34 +132,72 @@ class _Page:
         return floats(1 / np.bincount(patient)[patient])
 
 
-def _lengths(columns: OwnColumns, sizes: Floats) -> Floats:
-    """That of each row's columns in these units, if it is over 1."""
-    squares = (np.square(columns.features, dtype=np.int16) + (FULL_SCALE - 1)) // FULL_SCALE
-    (found,) = OwnColumns(squares.astype(np.int8), np.square(columns.scales)).predict(
-        1 / np.square(sizes)[None]
-    )
-    return floats(np.sqrt(np.maximum(found, 1.0)))
+@fused
+def _held(predictor: Floats, shares: Floats, squared_lengths: Floats) -> tuple[Floats, Floats]:
+    """The predictor, and each row's worth, which is less if its columns are longer than 1."""
+    return predictor.clip(-MOST_PREDICTOR, MOST_PREDICTOR), shares / np.sqrt(np.maximum(squared_lengths, 1.0))
 
 
-def _chances(predictor: Floats, labels: Floats, worth: Floats) -> Floats:
-    """Those of a logistic regression, with the intercept at which they add up to the labels."""
-    events, others = dot(worth, labels) + 1e-9, dot(worth, 1 - labels) + 1e-9
-    odds = exp(predictor)
-    odds *= events / (dot(worth * (1 - labels), odds) + 1e-9)
+@fused
+def _bounded(labels: Floats, means: Floats, variances: Floats, worth: Floats) -> tuple[Floats, Floats]:
+    residuals = (labels - means).clip(-LARGEST_RESIDUAL, LARGEST_RESIDUAL)
+    return worth * residuals, worth * np.minimum(variances, LARGEST_RESIDUAL)
+
+
+def _chances(predictor: Floats, labels: Floats, worth: Floats) -> tuple[Floats, Floats]:
+    """Those of a logistic regression, at the intercept that matches the labels' sum; and their variances."""
+    odds, terms = _odds(predictor, labels, worth)
+    events, others, expected = total(terms) + 1e-9
+    factor = events / expected
     for _ in range(_LEVEL_STEPS):
-        expected = dot(worth, odds / (1 + odds))
-        odds *= events / (expected + 1e-9) * np.maximum(events + others - expected, 1e-9) / others
-    return floats(odds / (1 + odds))
+        odds, worth_chances = _raised(odds, factor, worth)
+        expected = total(worth_chances)
+        factor = events / (expected + 1e-9) * np.maximum(events + others - expected, 1e-9) / others
+    return _from_odds(odds, factor)
+
+
+@fused
+def _odds(predictor: Floats, labels: Floats, worth: Floats) -> tuple[Floats, Floats]:
+    odds, without = exp(predictor), worth * (1 - labels)
+    return odds, np.stack([worth * labels, without, without * odds])
+
+
+@fused
+def _raised(odds: Floats, factor: float, worth: Floats) -> tuple[Floats, Floats]:
+    return odds * factor, worth * _from_odds(odds, factor)[0]
+
+
+@fused
+def _from_odds(odds: Floats, factor: float) -> tuple[Floats, Floats]:
+    chances = odds * factor / (1 + odds * factor)
+    return chances, chances * (1 - chances)
 
 
 def _expected_events(predictor: Floats, events: Floats, worth: Floats, followed: FollowUp) -> Floats:
     """Those of a proportional hazards model, whose baseline is constant in each piece of follow-up."""
-    lived = np.maximum(followed.lived, _LEAST_TIME)
-    piece = np.minimum(np.sqrt(lived) * _PIECES, _PIECES - 1).astype(np.intp)
-    into, lengths, ratios = lived - _STARTS[piece], np.diff(_STARTS), exp(predictor)
-    at_risk = worth * ratios
-    struck, leaving, spent = (np.bincount(piece, each, _PIECES) for each in (events, at_risk, at_risk * into))
+    ratios, struck, leaving, spent = _by_piece(predictor, followed.lived, events, worth)
+    lengths = np.diff(_STARTS)
     spent[:-1] += np.add.accumulate(leaving[:0:-1])[::-1] * lengths[:-1]
     hazards = struck / np.maximum(spent, _LEAST_TIME * leaving + 1e-12)
     accrued = np.append(0.0, np.add.accumulate(hazards * lengths))
+    return _accrued(ratios, followed.lived, accrued=accrued, hazards=hazards)
+
+
+def _piece_of(lived: Floats) -> tuple[Places, Floats]:
+    """The piece in which each row's follow-up ended, and how far into it."""
+    lived = np.maximum(lived, _LEAST_TIME)
+    piece = np.minimum(np.sqrt(lived) * _PIECES, _PIECES - 1).astype(np.intp)
+    return piece, lived - look_up(_STARTS, piece)
+
+
+@fused
+def _by_piece(predictor: Floats, lived: Floats, events: Floats, worth: Floats) -> tuple[Any, ...]:
+    ratios, (piece, into) = exp(predictor), _piece_of(lived)
+    at_risk = worth * ratios
+    return ratios, *(np.bincount(piece, each, _PIECES) for each in (events, at_risk, at_risk * into))
+
+
+@fused
+def _accrued(ratios: Floats, lived: Floats, *, accrued: Floats, hazards: Floats) -> Floats:
+    piece, into = _piece_of(lived)
     return floats(ratios * (accrued[piece] + hazards[piece] * into))

@@ -4,15 +4,19 @@ An arm's level is drawn towards its site's, so that a few patients do not predic
 """
 
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedeffect.cohort.rows import FollowUp
+from fedeffect.cohort.rows import Ending, FollowUp, Places
+from fedeffect.exact.fused import fused
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, exp, expit, floats, log, logit, total
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score.plan import Measure
 from fedeffect.scoring.totals.measures import WIDTHS
-from fedeffect.scoring.totals.prospects import Prospects
+from fedeffect.scoring.totals.prospects import Prospects, on_scale
 from fedeffect.study.conditions import Mask
 
 _SITE_PRIOR, _ARM_PRIOR = 1.0, 5.0
@@ -33,16 +37,10 @@ class MeanModel:
         cls, measure: Measure, predictors: Floats, treated: Mask, values: Floats, known: Mask
     ) -> "MeanModel":
         own, values, arms = (
-            np.where(treated, predictors[1], predictors[0])[known],
+            in_own_arm(treated, predictors)[known],
             values[known],
             treated[known] * 1,
         )
-
-        def errors(level: float) -> tuple[Floats, Floats]:
-            """Each arm's residuals and information."""
-            means = expit(own + level) if measure.is_risk else own + level
-            variances = means * (1 - means) if measure.is_risk else np.ones(len(means))
-            return floats(np.bincount(arms, values - means, 2)), floats(np.bincount(arms, variances, 2))
 
         usual = min(max(measure.what.mean, 1e-6), 1 - 1e-6)
         mean = (total(values) + _SITE_PRIOR) / (len(values) + _SITE_PRIOR / usual)
@@ -51,7 +49,7 @@ class MeanModel:
         )
         level -= float(total(own)) / max(len(own), 1)
         for _ in range(_STEPS):
-            residuals, information = errors(level)
+            residuals, information = _errors(own, values, arms, level, measure.is_risk)
             step = float(np.clip(total(residuals) / (total(information) + _SITE_PRIOR), -1.0, 1.0))
             level += step
             if abs(step) < 0.1:
@@ -60,8 +58,20 @@ class MeanModel:
         return cls(measure.is_risk, level + (of_arms.clip(-1.0, 1.0) if measure.is_risk else of_arms))
 
     def means(self, predictors: Floats) -> Floats:
-        predictors = predictors + self.levels[:, None]
-        return expit(predictors) if self.is_risk else predictors
+        return _means(predictors, self.levels[:, None], self.is_risk)
+
+
+@fused
+def _means(predictors: Floats, levels: Floats | float, is_risk: bool) -> Floats:
+    return expit(predictors + levels) if is_risk else predictors + levels
+
+
+@fused
+def _errors(own: Floats, values: Floats, arms: Places, level: float, is_risk: bool) -> tuple[Any, Any]:
+    """Each arm's residuals and information."""
+    means = _means(own, level, is_risk)
+    variances = means * (1 - means) if is_risk else np.ones_like(means)
+    return np.bincount(arms, values - means, 2), np.bincount(arms, variances, 2)
 
 
 @dataclass(frozen=True)
@@ -77,28 +87,41 @@ class HazardModel:
     def fit(
         cls, measure: Measure, predictors: Floats, competing: Floats, treated: Mask, followed: FollowUp
     ) -> "HazardModel":
-        ratios = exp(np.where(treated, predictors[1], predictors[0]))
+        ratios = exp(in_own_arm(treated, predictors))
         centre = float(log((dot(ratios, followed.lived) + 1e-9) / (total(followed.lived) + 1e-9)))
         uncensored = measure.uncensored
         usual = measure.what.rate * dot(uncensored, WIDTHS) / dot(uncensored, np.diff(measure.patient_scale))
         guess = cls(measure, centre, floats([usual, np.ones(2)]))
 
-        seen, expected = np.empty((2, 2, 2))
-        for arm, prospects in enumerate(guess.prospects(predictors, competing)):
-            rows = np.flatnonzero(treated == bool(arm))
-            own, lived = prospects.take(rows), followed.lived[rows]
-            seen[:, arm] = np.bincount(followed.ending[rows], minlength=2)[:2]
-            expected[:, arm] = total([own.expected(lived), own.competing * lived])
+        prospects, lived = guess.prospects(predictors, competing), followed.lived
+        scaled = on_scale(treated, lived, prospects.scale)
+        by_row, seen = _expected(
+            treated, followed.ending, prospects.event, prospects.competing, scaled, lived
+        )
+        expected = np.column_stack(
+            [total(by_row.take(np.flatnonzero(arm), axis=1)) for arm in (~treated, treated)]
+        )
         of_site = ((total(seen) + _SITE_PRIOR) / (total(expected) + _SITE_PRIOR))[:, None]
         of_arms = (seen + _ARM_PRIOR) / (of_site * expected + _ARM_PRIOR)
         return replace(guess, levels=guess.levels * of_site * of_arms)
 
-    def prospects(self, predictors: Floats, competing: Floats) -> tuple[Prospects, ...]:
-        """In each arm."""
-        ratios = exp((predictors - self.centre).clip(-_MOST_LOG_RATIO, _MOST_LOG_RATIO))
-        events, others = self.levels
-        scale, knots = self.measure.patient_scale, self.measure.knots
-        return tuple(
-            Prospects(ratios[arm] * events[arm], competing[arm] * others[arm], scale[arm], knots)
-            for arm in (0, 1)
-        )
+    def prospects(self, predictors: Floats, competing: Floats) -> Prospects:
+        hazards = _hazards(predictors, competing, self.centre, self.levels[..., None])
+        return Prospects(*hazards, self.measure.patient_scale, self.measure.knots)
+
+
+@fused
+def _hazards(predictors: Floats, competing: Floats, centre: float, levels: Floats) -> tuple[Floats, Floats]:
+    return exp((predictors - centre).clip(-_MOST_LOG_RATIO, _MOST_LOG_RATIO)) * levels[0], competing * levels[
+        1
+    ]
+
+
+@fused
+def _expected(
+    treated: Mask, ending: NDArray[np.uint8], event: Floats, competing: Floats, scaled: Floats, lived: Floats
+) -> tuple[Floats, Any]:
+    """The events and the competing ones: those that are expected of each row, and those seen in each arm."""
+    endings = np.stack([ending == np.uint8(each) for each in (Ending.EVENT, Ending.COMPETING)])
+    seen = (endings[:, None] & np.stack([~treated, treated])).sum(axis=-1)
+    return np.stack([in_own_arm(treated, event) * scaled, in_own_arm(treated, competing) * lived]), seen

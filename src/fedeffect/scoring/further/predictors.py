@@ -1,7 +1,7 @@
 """The columns of further outcomes' regressions, and what those regressions say of some rows."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -24,39 +24,63 @@ from fedeffect.messages.learner.further import (
 )
 from fedeffect.messages.learner.linear import Features
 from fedeffect.messages.learner.models import SharedModels
+from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
-_MOST_PREDICTOR = 12.0
+MOST_PREDICTOR = 12.0
 
 
-@dataclass(frozen=True)
 class Design:
-    """The factors of some rows."""
+    """Some rows' columns. Each is made once, however many regressions read it."""
 
-    factors: Factors
-    rows: ModelRows
-
-    @cached_property
-    def sample(self) -> Sample:
-        return Sample.of_block(self.rows)
+    def __init__(self, factors: Factors, rows: ModelRows, columns: Iterable[Column]) -> None:
+        self._of, self.sample = factors, Sample.of_block(rows)
+        self._places = {column: at for at, column in enumerate(dict.fromkeys([(), *columns]))}
 
     def columns(self, columns: Sequence[Column]) -> OwnColumns:
         """As the rows have them, each in its own arm."""
-        found = self._if_treated(columns)
-        found.features[_is_signed(columns)] *= self._signs
-        return found
+        return self._chosen(self._in_own_arm, columns)
+
+    def squares(self, columns: Sequence[Column]) -> OwnColumns:
+        """Rounded up."""
+        return self._chosen(self._squares, columns)
 
     def by_arm(self, regression: Regression) -> Floats:
         """(arms, rows): the predictor, had each row been in either arm."""
         coefficients = floats(regression.coefficients)
         if_control = np.where(_is_signed(regression.columns), -coefficients, coefficients)
-        predictors = self._if_treated(regression.columns).predict(floats([if_control, coefficients]))
-        return predictors.clip(-_MOST_PREDICTOR, _MOST_PREDICTOR, out=predictors)
+        predictors = self._chosen(self._if_treated, regression.columns).predict(
+            floats([if_control, coefficients])
+        )
+        return predictors.clip(-MOST_PREDICTOR, MOST_PREDICTOR, out=predictors)
 
-    def _if_treated(self, columns: Sequence[Column]) -> OwnColumns:
-        factors = self._factors
-        places = [[at for at in column if at != SIGN] or [SIGN] for column in columns]
+    def _chosen(self, every: OwnColumns, columns: Sequence[Column]) -> OwnColumns:
+        places = np.array([self._places[column] for column in columns], np.intp)
+        return OwnColumns(every.features, every.scales[places], places)
+
+    @cached_property
+    def _in_own_arm(self) -> OwnColumns:
+        found = self._made()
+        found.features[_is_signed(self._places)] *= self.sample.signs.astype(np.int8)
+        return found
+
+    @cached_property
+    def _squares(self) -> OwnColumns:
+        squares = np.empty_like(self._in_own_arm.features)
+        for square, feature in zip(squares, self._in_own_arm.features, strict=True):
+            square[:] = (np.square(feature, dtype=np.int16) + (FULL_SCALE - 1)) // FULL_SCALE
+        return OwnColumns(squares, np.square(self._in_own_arm.scales))
+
+    @cached_property
+    def _if_treated(self) -> OwnColumns:
+        return self._made()
+
+    def _made(self) -> OwnColumns:
+        """As if every row were treated."""
+        factors = self._factors()
+        places = [[at for at in column if at != SIGN] or [SIGN] for column in self._places]
         firsts = [its[0] for its in places]
+        checkpoints.claim(len(firsts) * self.sample.rows)
         features, scales = factors.features[firsts], factors.scales[firsts]
         for at, its in enumerate(places):
             if len(its) > 1:
@@ -65,21 +89,16 @@ class Design:
                 features[at], scales[at] = _in_a_byte(product, unit), FACTOR_RANGE
         return OwnColumns(features, scales)
 
-    @cached_property
     def _factors(self) -> OwnColumns:
         """With 1 for the arm, in every row."""
-        factors, sample = self.factors, self.sample
+        factors, sample = self._of, self.sample
         ones = np.full((1, sample.rows), FULL_SCALE, np.int8)
         scores = _in_a_byte(sample.predict(factors.models.basis, factors.scores))
         features = np.vstack([ones, scores, sample.features(factors.basis)])
         return OwnColumns(features, np.append([1.0, FACTOR_RANGE, FACTOR_RANGE], factors.basis.scales))
 
-    @cached_property
-    def _signs(self) -> Features:
-        return self.sample.signs.astype(np.int8)
 
-
-def _is_signed(columns: Sequence[Column]) -> list[bool]:
+def _is_signed(columns: Iterable[Column]) -> list[bool]:
     return [SIGN in column for column in columns]
 
 
@@ -101,9 +120,9 @@ class SharedPredictors:
         return cls(Factors(SharedModels.of(request)) if regressions else None, regressions)
 
     def on(self, rows: ModelRows) -> "Predictors":
-        return Predictors(
-            self.regressions, Design(self.factors, rows) if self.factors else None, len(rows.treated)
-        )
+        columns = (column for each in self.regressions.values() for column in each.columns)
+        design = Design(self.factors, rows, columns) if self.factors else None
+        return Predictors(self.regressions, design, len(rows.treated))
 
 
 NO_PREDICTORS = SharedPredictors(None, {})

@@ -12,7 +12,9 @@ import numpy as np
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, Places
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, expit, floats, log
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
@@ -104,21 +106,18 @@ class Recorded:
     def chances(self, place: int) -> Floats | None:
         """(arms, rows), if many are blank: the chance of a record."""
         blank = self._log_odds("missing", place)
-        return None if blank is None else np.maximum(expit(-blank), _LEAST_CHANCE)
+        return None if blank is None else _against(blank)
 
     def shifts(self, place: int) -> Floats | None:
         """If many are excluded: what being at risk adds to each row's log odds of treatment."""
         excluded = self._log_odds("excluded", place)
-        if excluded is None:
-            return None
-        control, treated = np.maximum(expit(-excluded), _LEAST_CHANCE)
-        return log(treated / control).clip(-_MOST_SHIFT, _MOST_SHIFT)
+        return None if excluded is None else _shifts(excluded)
 
     @cached_property
     def leaving(self) -> dict[Alike, Floats]:
         """For each of the `ends`, each row's log hazard of it."""
         by_arm = {places: self._predictors(("censored", places)) for places in self.recording.ends}
-        return {places: np.where(self.rows.treated, each[1], each[0]) for places, each in by_arm.items()}
+        return {places: in_own_arm(self.rows.treated, each) for places, each in by_arm.items()}
 
     def own_effects(self, model: _Model, block: Block) -> Iterator[Floats]:
         """In each arm."""
@@ -172,6 +171,17 @@ class Recorded:
     @cached_property
     def _features(self) -> Features:
         return self._sample.features(self._basis)
+
+
+@fused
+def _against(log_odds: Floats) -> Floats:
+    return np.maximum(expit(-log_odds), _LEAST_CHANCE)
+
+
+@fused
+def _shifts(excluded: Floats) -> Floats:
+    control, treated = _against(excluded)
+    return log(treated / control).clip(-_MOST_SHIFT, _MOST_SHIFT)
 
 
 def _marked(places: Places, rows: int) -> Floats:

@@ -15,7 +15,7 @@ from fedeffect.scoring.further.levels import HazardModel, MeanModel
 from fedeffect.scoring.further.recording import Recorded, Recording
 from fedeffect.scoring.totals.censoring import Censoring, log_hazards, with_own_index
 from fedeffect.scoring.totals.checks import unrecorded_sums
-from fedeffect.scoring.totals.imputation import Imputation, needed_weights
+from fedeffect.scoring.totals.imputation import Imputation
 from fedeffect.scoring.totals.measures import (
     Modelled,
     crude_sum,
@@ -73,7 +73,7 @@ class FurtherScores:
         rows = _Rows(block, fitted, self.recording.on(read), self.ends)
         retentions: dict[int, Retention] = {}
         for places, weighting in self.weightings.items():
-            needed = needed_weights(rows.imputations(weighting.end))
+            needed = rows.imputation(weighting.end).needed
             retentions |= dict.fromkeys(places, weighting.retention(block, needed))
         hazards = HazardSums(whole, block.at_risk)
         for measure, model in self.models.items():
@@ -94,7 +94,7 @@ class _Rows:
     fitted: Fitted
     recorded: Recorded
     ends: Mapping[Alike, Censoring]
-    _imputations: dict[Alike, tuple[Imputation, ...]] = field(default_factory=dict)
+    _imputations: dict[Alike, Imputation] = field(default_factory=dict)
 
     def outcome(self, measure: Measure) -> "_Outcome":
         checkpoints.check()
@@ -108,14 +108,14 @@ class _Rows:
         """What that end's model of censoring reads."""
         return with_own_index(self._log_hazards, self.recorded.leaving[end]) if end else self._log_hazards
 
-    def imputations(self, end: Alike) -> tuple[Imputation, ...]:
+    def imputation(self, end: Alike) -> Imputation:
         if end not in self._imputations:
             block = self.block
             assert block.at_risk is not None
             followed = block.others[end[0]].of_everyone(block.at_risk) if end else block.at_risk
-            losses, known = self.ends[end].arms, np.ones(len(block.first), bool)
-            self._imputations[end] = Imputation.by_arm(
-                losses, block.treated, self.indices(end), followed, known
+            known = np.ones(len(block.first), bool)
+            self._imputations[end] = self.ends[end].imputing.of(
+                block.treated, self.indices(end), followed, known
             )
         return self._imputations[end]
 
@@ -148,7 +148,8 @@ class _Outcome:
             return MeanModel.fit(measure, self._predictors, self._treated, self._values, self._known)
         hazard = HazardModel.fit(measure, self._predictors, rows.competing, self._treated, self._followed)
         sample = self._timed(hazard, rows.fitted.weights * self._recording_weights)
-        return _TimedModel(hazard, RiskScore.fit(measure, rows.ends[self._end].arms, sample))
+        censoring = rows.ends[self._end]
+        return _TimedModel(hazard, RiskScore.fit(measure, censoring.arms, censoring.imputing, sample))
 
     def sums(self, rows: WeightedRows, model: MeanModel | _TimedModel) -> Named:
         """All but those of its hazards."""
@@ -176,7 +177,7 @@ class _Outcome:
                 self._measure.what, self._treated, self._values, self._known, means, self.chances
             )
         timed = self._timed(model.hazard, weights * self._recording_weights)
-        scored = model.score.of(timed, self._rows.imputations(self._end))
+        scored = model.score.of(timed, self._rows.imputation(self._end))
         return replace(scored, recorded=self._recording_weights)
 
     def _timed(self, hazard: HazardModel, weights: Floats) -> Timed:

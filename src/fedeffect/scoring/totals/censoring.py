@@ -14,18 +14,19 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, FollowUp
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.scoring.totals import hazards
-from fedeffect.scoring.totals.clock import EDGE_CELLS, Clock
-from fedeffect.scoring.totals.hazards import CELLS, Hazard
-from fedeffect.scoring.totals.imputation import Imputation, needed_weights
+from fedeffect.scoring.totals.clock import Clock
+from fedeffect.scoring.totals.hazards import CELLS, EDGE_CELLS, Hazard
+from fedeffect.scoring.totals.imputation import Imputing
 from fedeffect.scoring.totals.intervals import MOST_RAISED, Uncensored
 from fedeffect.scoring.totals.loss import Loss, surviving
 from fedeffect.scoring.totals.measures import Modelled
-from fedeffect.scoring.totals.prospects import Prospects, stretch
+from fedeffect.scoring.totals.prospects import Prospects, on_scale, stretch
 from fedeffect.scoring.totals.risk_scores import RiskScore, Timed
 from fedeffect.study.conditions import Mask
 
@@ -36,7 +37,12 @@ _CENSORED, _EVENT = 0, 1  # their places among the `log_hazards`
 
 def log_hazards(means: Mapping[str, Floats]) -> Floats:
     """(causes, arms, rows), for censoring, the event and any competing one. The log of exposure follows."""
-    rates = np.stack([means[name] for name in ("censored", EVENT, "competing") if name in means])
+    return _log_hazards(*(means[name] for name in ("censored", EVENT, "competing") if name in means))
+
+
+@fused
+def _log_hazards(*by_cause: Floats) -> Floats:
+    rates = np.stack(by_cause)
     leaving = np.maximum(total(rates, 0), 1e-6)
     lived = (1 - exp(-leaving)) / leaving
     return hazards.implied_log_hazards(rates * lived, lived)
@@ -97,6 +103,7 @@ class Censoring:
     """A site's Cox model of censoring in each arm."""
 
     arms: tuple[Loss, ...]
+    imputing: Imputing
     clock: Clock
     patient_scale: Floats
     levels: Floats
@@ -126,7 +133,8 @@ class Censoring:
             ]
         )
         sample = _timed(leading, models.of_rows(0, _PAGE_ROWS), scale, levels)
-        return cls(arms, clock, scale, levels, RiskScore.fit(plan.headline, arms, sample))
+        imputing = Imputing(arms)
+        return cls(arms, imputing, clock, scale, levels, RiskScore.fit(plan.headline, arms, imputing, sample))
 
     def of_others(
         self,
@@ -156,10 +164,8 @@ class Censoring:
 
         for fit, columns in chain.from_iterable(models.each(of_block, cohort.spans())) if fits else ():
             fit.add(columns)
-        return {
-            places: replace(self, arms=tuple(fit.loss(self.clock) for fit in arms))
-            for places, arms in fits.items()
-        }
+        losses = {places: tuple(fit.loss(self.clock) for fit in arms) for places, arms in fits.items()}
+        return {places: replace(self, arms=arms, imputing=Imputing(arms)) for places, arms in losses.items()}
 
     def evening(self, measure: Measure) -> Floats:
         """(arms, intervals): weights that give the site the same share of both arms' patients at risk.
@@ -177,8 +183,8 @@ class Censoring:
     def scores(self, block: Block, fitted: Fitted) -> tuple[Modelled, Floats]:
         """The main outcome, and the weight that each row needs in each interval."""
         timed = _timed(block, fitted, self.patient_scale, self.levels)
-        imputations = Imputation.by_arm(self.arms, block.treated, timed.indices, timed.followed, block.known)
-        return self.score.of(timed, imputations), needed_weights(imputations)
+        imputation = self.imputing.of(block.treated, timed.indices, timed.followed, block.known)
+        return self.score.of(timed, imputation), imputation.needed
 
 
 def with_own_index(indices: Floats, leaving: Floats) -> Floats:
@@ -194,19 +200,23 @@ def _represented(followed: Floats) -> Floats:
 
 def _timed(block: Block, fitted: Fitted, scale: Floats, levels: Floats) -> Timed:
     indices = log_hazards(fitted.means)
-    prospects = tuple(_prospects(indices[:, arm], scale[arm], levels[arm]) for arm in (0, 1))
+    by_arm = [_hazards(indices[:, arm], np.diff(scale[arm])[:, None], levels[arm]) for arm in (0, 1)]
+    event, competing = map(np.stack, zip(*by_arm, strict=True))
     followed = FollowUp(block.outcome, block.ending)
-    return Timed(block.treated, fitted.weights, block.known, followed, indices, prospects)
+    return Timed(
+        block.treated, fitted.weights, block.known, followed, indices, Prospects(event, competing, scale)
+    )
 
 
-def _prospects(indices: Floats, scale: Floats, level: float) -> Prospects:
-    """In one arm, from hazards that are constant in plain time."""
+@fused
+def _hazards(indices: Floats, steps: Floats, level: float) -> tuple[Floats, Floats]:
+    """Those of `Prospects` in one arm, from hazards that are constant in plain time."""
     plain = exp(indices[:-1])
-    event = plain[_EVENT] * level / stretch(total(plain, 0), scale)
-    return Prospects(event, plain[-1] * (len(plain) > _EVENT + 1), scale)
+    return plain[_EVENT] * level / stretch(total(plain, 0), steps), plain[-1] * (len(plain) > _EVENT + 1)
 
 
 def _level(indices: Floats, lived: Floats, scale: Floats) -> float:
     in_plain_time = total(exp(indices[_EVENT]) * lived)
-    on_scale = total(_prospects(indices, scale, 1.0).expected(lived))
-    return float((in_plain_time + 1e-9) / (on_scale + 1e-9))
+    event, _ = _hazards(indices, np.diff(scale)[:, None], 1.0)
+    scaled = total(event * on_scale(np.zeros(len(lived), bool), lived, floats([scale, scale])))
+    return float((in_plain_time + 1e-9) / (scaled + 1e-9))

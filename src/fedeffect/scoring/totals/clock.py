@@ -9,12 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.messages.score.plan import FINE_EDGES
-from fedeffect.scoring.totals.hazards import CELLS, cells_of
+from fedeffect.scoring.totals.hazards import CELLS, EDGE_CELLS, cells_of
 from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
-
-EDGE_CELLS = np.rint(floats(FINE_EDGES) * CELLS).astype(np.intp)
 
 _BETWEEN_TICKS = 1e-9  # of a tick, so that an interval with none still has its patients at risk
 _OFF_A_TICK = 0.02  # of the step between two

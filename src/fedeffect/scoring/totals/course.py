@@ -1,14 +1,17 @@
 """A site's sums for the Census on how the hazards of the event and of censoring change during follow-up."""
 
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Block, Cohort, Ending, FollowUp, OtherOutcome, Places
+from fedeffect.exact.fused import fused, look_up
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.exact.row_sums import ONE
-from fedeffect.learner.interface import SiteFit
+from fedeffect.learner.interface import SiteFit, in_own_arm
 from fedeffect.messages.learner.regressions import EVENT
 from fedeffect.messages.score import census
 from fedeffect.messages.score.plan import MOST_WEIGHT, by_course_interval
@@ -73,9 +76,7 @@ class Course:
     def of(cls, cohort: Cohort, models: SiteFit, further: SharedPredictors = NO_PREDICTORS) -> "Course":
         block, rows = cohort.block(0, _LEADING_ROWS, ()), cohort.read(0, _LEADING_ROWS)
         means = models.of_rows(0, _LEADING_ROWS).means
-        hazards, leaving = (
-            np.where(block.treated, means[name][1], means[name][0]) for name in (EVENT, "censored")
-        )
+        hazards, leaving = (in_own_arm(block.treated, means[name]) for name in (EVENT, "censored"))
         # Hazards are fitted as if constant, so they are off for those who are censored early.
         strata = 2 * (np.frexp(np.square(np.maximum(leaving, 1.0)))[1] - 1) + block.treated
         counted = counted_rows(block.first)
@@ -89,10 +90,8 @@ class Course:
                 exposed.append(np.zeros_like(exposed[0]))
                 continue
             checkpoints.check()
-            followed, (control, treated) = block.follow_up_of(place), predictors.by_arm("outcome", place)
-            exposed.append(
-                _exposed(followed, exp(np.where(block.treated, treated, control)), strata, counted)
-            )
+            followed, by_arm = block.follow_up_of(place), predictors.by_arm("outcome", place)
+            exposed.append(_exposed(followed, exp(in_own_arm(block.treated, by_arm)), strata, counted))
             short = max(short, _short(followed, strata, counted & other.is_present(len(counted))))
         events = _by_interval(main.lived[counted & (main.ending == Ending.EVENT)]) / ONE
         censored = [_by_interval(main.lived[arm & (main.ending == Ending.CENSORED)]) / ONE for arm in arms]
@@ -118,11 +117,8 @@ class Course:
 
 def _short(followed: FollowUp, strata: Places, counted: Mask) -> float:
     """The lost patients for whom the rest of their arm, or of their stratum, are too few to stand."""
-    nearly_reached = np.clip((followed.lived - _EDGES[-2]) / WIDTHS[-1], 0.0, 1.0)
-    lost, left = (
-        _by_stratum(strata, counted * each)[..., 0]
-        for each in (followed.ending == Ending.CENSORED, nearly_reached)
-    )
+    sums = _lost_and_left(followed.lived, followed.ending, strata, counted, _count(strata))
+    lost, left = (each.reshape(-1, 2) for each in sums)
     of_arms = total(lost - _LOST_FOR_EACH * left, 0)
     return float(total(np.maximum(of_arms, total(np.maximum(lost - MOST_WEIGHT * left, 0.0), 0))))
 
@@ -130,11 +126,8 @@ def _short(followed: FollowUp, strata: Places, counted: Mask) -> float:
 def _exposed(followed: FollowUp, hazards: Floats, strata: Places, counted: Mask) -> Floats:
     """Each stratum's hazards get a level of their own, by iterative proportional fitting."""
     lengths = np.diff(_EDGES)
-    last = np.clip(_EDGES.searchsorted(followed.lived - 1 / ONE) - 1, 0, len(lengths) - 1)
-    events, leaving, spent = (
-        _by_stratum(strata, counted * each, last, len(lengths))
-        for each in (followed.ending == Ending.EVENT, hazards, hazards * (followed.lived - _EDGES[last]))
-    )
+    sums = _by_last_interval(followed.lived, followed.ending, hazards, strata, counted, _count(strata))
+    events, leaving, spent = (each.reshape(-1, 2, len(lengths)) for each in sums)
     spent[..., :-1] += np.add.accumulate(leaving[..., :0:-1], axis=-1)[..., ::-1] * lengths[:-1]
     events = events + 1e-6 * spent
     by_interval, by_stratum = total(events, 0), total(events)
@@ -144,7 +137,25 @@ def _exposed(followed: FollowUp, hazards: Floats, strata: Places, counted: Mask)
     return total(spent, 0)
 
 
-def _by_stratum(strata: Places, values: Floats, intervals: Places | int = 0, count: int = 1) -> Floats:
-    """(hazards of censoring, arms, intervals): the sums of the values."""
-    size = (int(strata.max()) // 2 + 1) * 2 * count
-    return floats(np.bincount(strata * count + intervals, values, size)).reshape(-1, 2, count)
+def _count(strata: Places) -> int:
+    """Each hazard of censoring has one in either arm."""
+    return (int(strata.max()) // 2 + 1) * 2
+
+
+@fused
+def _lost_and_left(
+    lived: Floats, ending: NDArray[np.uint8], strata: Places, counted: Mask, count: int
+) -> Any:
+    nearly_reached = np.clip((lived - _EDGES[-2]) / WIDTHS[-1], 0.0, 1.0)
+    is_lost = ending == np.uint8(Ending.CENSORED)
+    return tuple(np.bincount(strata, counted * floats(each), count) for each in (is_lost, nearly_reached))
+
+
+@fused
+def _by_last_interval(
+    lived: Floats, ending: NDArray[np.uint8], hazards: Floats, strata: Places, counted: Mask, count: int
+) -> Any:
+    """By stratum too: the events, the hazards, and those times the time that was spent in that interval."""
+    last, intervals = np.maximum(last_interval(lived) - (census.FIRST_LINK - 1), 0), len(_EDGES) - 1
+    terms = floats(ending == np.uint8(Ending.EVENT)), hazards, hazards * (lived - look_up(_EDGES, last))
+    return tuple(np.bincount(strata * intervals + last, counted * each, count * intervals) for each in terms)

@@ -7,15 +7,16 @@ constant.
 """
 
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.exact import linalg
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, exp, log, total
-from fedeffect.messages.score.plan import USUAL_CUTS
+from fedeffect.messages.score.plan import FINE_EDGES, USUAL_CUTS
 from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
 
@@ -24,6 +25,7 @@ CELLS = 1000
 """Follow-up is cut into this many cells. Within one, events count as coming before censoring."""
 _PIECE_ENDS = np.rint(np.multiply((0.0, *USUAL_CUTS, 1.0), CELLS)).astype(np.intp)
 """The last cell of each piece of follow-up, within which hazards are proportional."""
+EDGE_CELLS = np.rint(np.multiply(FINE_EDGES, CELLS)).astype(np.intp)
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _MOST_STEPS = 12
 _STEPS_FOR_TIES = 3
@@ -33,13 +35,14 @@ _LEAST_CHANCE = 1e-5
 Cells = NDArray[np.intp]
 
 
+@fused
 def cells_of(lived: Floats, known: Mask) -> Cells:
     """Cell 0 holds those whose follow-up was not recorded, as if censored at its start."""
     return np.maximum(np.ceil(lived * CELLS - 1e-3), 1).astype(np.intp) * known
 
 
 def last_at_risk_of_censoring(cells: Cells, ending: NDArray[np.uint8]) -> Cells:
-    return cells - (ending <= Ending.COMPETING)
+    return cells - (ending <= np.uint8(Ending.COMPETING))
 
 
 def implied_log_hazards(chances: Floats, lived: Floats) -> Floats:
@@ -56,22 +59,38 @@ class Hazard:
     slopes: Floats  # (pieces, terms)
     baseline: Floats  # cumulative, to the end of each cell
 
-    def ratios_at(self, indices: Floats, cells: Cells) -> Floats:
-        return _ratios(self.slopes, _terms(indices, self.centre))[_PIECE_ENDS.searchsorted(cells)]
+    @cached_property
+    def steps(self) -> Floats:
+        """(edges, 1): what the baseline has accrued since the edge before."""
+        return np.diff(self.baseline[EDGE_CELLS], prepend=0.0)[:, None]
+
+    def accrued(self, indices: Floats) -> Floats:
+        """(edges, rows): some rows' cumulative hazards."""
+        return at_edges(indices, self.centre[:, None], self.slopes[..., None], self.steps)[1]
+
+
+@fused
+def at_edges(indices: Floats, centre: Floats, slopes: Floats, steps: Floats) -> tuple[Floats, Floats]:
+    """(edges, rows): the hazard ratios and the cumulative hazards, from a `Hazard`'s fields."""
+    ratios = _ratios(_terms(indices, centre), slopes)[_PIECE_ENDS.searchsorted(EDGE_CELLS)]
+    return ratios, np.stack(list(accumulate(ratios * steps)))
 
 
 def _terms(indices: Floats, centre: Floats) -> Floats:
     """The centred indices, and the squares of the first two, which are of censoring and the event."""
-    centred = indices - centre[:, None]
-    return np.vstack([centred, np.square(centred[:2])])
+    centred = indices - centre
+    return np.concatenate([centred, np.square(centred[:2])])
 
 
-def _ratios(slopes: Floats, centred: Floats) -> Floats:
-    return exp(np.clip(linalg.matmul(slopes, centred), -_MOST_LOG_RATIO, _MOST_LOG_RATIO))
+@fused
+def _ratios(centred: Floats, slopes: Floats) -> Floats:
+    """From slopes (pieces, terms, rows or 1)."""
+    linear = sum(slopes[:, at] * term for at, term in enumerate(centred))
+    return exp(np.clip(linear, -_MOST_LOG_RATIO, _MOST_LOG_RATIO))
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:
-    return _ratios(slopes[None], centred)[0]
+    return _ratios(centred, slopes[None, :, None])[0]
 
 
 def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, centre: Floats | None = None) -> Hazard:
@@ -83,7 +102,7 @@ def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, centre: Flo
     """
     if centre is None:
         centre = total(indices) / max(len(last), 1)
-    centred = _terms(indices, centre)
+    centred = _terms(indices, centre[:, None])
     overall = _RiskSets(centred, last, struck).fit(np.eye(len(centred))[own])
     slopes, jumps = [], np.zeros(CELLS + 1)
     for before, end in pairwise([-1, *_PIECE_ENDS]):

@@ -4,30 +4,29 @@ In the terms of `risk_scores.py`, the integral of Q dM / G, less Q(0), is a sum 
 a coefficient. An outcome needs its own coefficients only where its follow-up or its limit on 1 / G differs.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedeffect.cohort.rows import Ending, FollowUp, Places
-from fedeffect.exact.linalg import matmul
-from fedeffect.exact.maths import Floats
+from fedeffect.cohort.rows import Ending, FollowUp
+from fedeffect.exact.fused import fused
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score.plan import MOST_WEIGHT
 from fedeffect.scoring.totals import hazards
-from fedeffect.scoring.totals.clock import EDGE_CELLS
-from fedeffect.scoring.totals.loss import Loss
-from fedeffect.scoring.totals.measures import WIDTHS
+from fedeffect.scoring.totals.hazards import CELLS, EDGE_CELLS
+from fedeffect.scoring.totals.loss import Loss, middles, surviving, usual_middles
 from fedeffect.study.conditions import Mask
 
-_TILE_ROWS = 4096  # whose figures for every interval stay in the processor's cache
+_NEXT_EDGE = EDGE_CELLS[EDGE_CELLS.searchsorted(np.arange(CELLS + 1))]
 
 
 @dataclass(frozen=True)
 class Imputation:
-    """For one arm's `rows` of a block. The last axis of every other array runs over those."""
+    """For some rows, over which the last axis of every array runs."""
 
-    loss: Loss
-    rows: Places
-    indices: Floats  # that the model of censoring reads
     followed: FollowUp
     inverse: Floats
     """1 / G at the end of follow-up."""
@@ -35,61 +34,67 @@ class Imputation:
     needed: Floats
     """(fine intervals, rows): the weights for censoring that hazards need."""
 
-    @classmethod
-    def by_arm(
-        cls, losses: tuple[Loss, ...], treated: Mask, indices: Floats, followed: FollowUp, known: Mask
-    ) -> tuple["Imputation", ...]:
-        """`indices` are (indices, arms, rows)."""
 
-        def of_arm(arm: int, loss: Loss) -> Imputation:
-            rows = np.flatnonzero(treated == bool(arm))
-            its = indices[:, arm].take(rows, axis=1), FollowUp(followed.lived[rows], followed.ending[rows])
-            return cls(loss, rows, *its, *_terms(loss, *its, known[rows], np.full(len(rows), MOST_WEIGHT)))
+class Imputing:
+    """Both arms' models of loss."""
 
-        return tuple(of_arm(*each) for each in enumerate(losses))
+    def __init__(self, losses: Sequence[Loss]) -> None:
+        fits = [loss.hazard for loss in losses]
+        self._models = {
+            "centre": floats([fit.centre[:, None] for fit in fits]),
+            "slopes": floats([fit.slopes[..., None] for fit in fits]),
+            "steps": floats([fit.steps for fit in fits]),
+            "after": floats([loss.after for loss in losses]),
+            "usual": floats([usual_middles(loss.hazard, loss.after) for loss in losses]),
+            "unspent": np.concatenate([fit.baseline[_NEXT_EDGE] - fit.baseline for fit in fits]),
+        }
 
     def of(
-        self, followed: FollowUp, known: Mask, limits: Floats, interpolation: Floats
-    ) -> tuple[Floats, Floats]:
-        """One outcome's `inverse`, and its coefficients on the knots of `Prospects.interpolation`."""
-        is_apart = (followed.lived != self.followed.lived) | (followed.ending != self.followed.ending)
-        few = np.flatnonzero((is_apart & known) | (self.inverse > limits))
-        inverse, on_knots = self.inverse.copy(), matmul(interpolation, self.coefficients)
-        if len(few):
-            theirs = FollowUp(followed.lived[few], followed.ending[few])
-            inverse[few], coefficients, _ = _terms(
-                self.loss, self.indices[:, few], theirs, known[few], limits[few]
-            )
-            on_knots[:, few] = matmul(interpolation, coefficients)
-        return inverse, on_knots
+        self,
+        treated: Mask,
+        indices: Floats,
+        followed: FollowUp,
+        known: Mask,
+        limits: Floats | float = MOST_WEIGHT,
+    ) -> Imputation:
+        """`indices` are (indices, arms, rows), and `limits` are on 1 / G."""
+        given = treated, indices, followed.lived, followed.ending, known, limits
+        return Imputation(followed, *_terms(*given, **self._models))
 
 
-def needed_weights(by_arm: tuple[Imputation, ...]) -> Floats:
-    """Both arms' `needed`, in the block's order."""
-    needed = np.empty((len(WIDTHS), sum(len(each.rows) for each in by_arm)))
-    for each in by_arm:
-        for whole, part in zip(needed, each.needed, strict=True):
-            whole[each.rows] = part
-    return needed
-
-
+@fused
 def _terms(
-    loss: Loss, indices: Floats, followed: FollowUp, known: Mask, limits: Floats
+    treated: Mask,
+    indices: Floats,
+    lived: Floats,
+    ending: NDArray[np.uint8],
+    known: Mask,
+    limits: Floats | float,
+    *,
+    unspent: Floats,
+    **by_arm: Floats,
 ) -> tuple[Floats, Floats, Floats]:
-    """An `Imputation`'s last three fields."""
-    cells = hazards.cells_of(followed.lived, known)
-    last = np.maximum(hazards.last_at_risk_of_censoring(cells, followed.ending), 0)
-    is_uncensored = followed.ending != np.uint8(Ending.CENSORED)
-    final, (coefficients, needed) = np.empty(len(cells)), np.empty((2, len(WIDTHS), len(cells)))
-    for start in range(0, len(cells), _TILE_ROWS):
-        tile = slice(start, start + _TILE_ROWS)
-        inverse, needed[:, tile] = loss.weights(indices[:, tile], last[tile])
-        inverse = np.minimum(inverse, limits[tile])
-        final[tile] = inverse[-1]
-        # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
-        standing = inverse * (is_uncensored[tile] | (EDGE_CELLS[:, None] < cells[tile]))
-        steps = standing[:-1] - standing[1:]
-        coefficients[:, tile] = steps * loss.after
-        coefficients[1:, tile] += (steps * (1 - loss.after))[:-1]
-        coefficients[0, tile] -= standing[0]
-    return final, coefficients, needed
+    """An `Imputation`'s last three fields. `unspent` is each arm's baseline, from a cell to the next edge."""
+    centre, slopes, steps, after, usual = (in_own_arm(treated, each) for each in by_arm.values())
+    cells = hazards.cells_of(lived, known)
+    last = np.maximum(hazards.last_at_risk_of_censoring(cells, ending), 0)
+    ratios, cumulative = hazards.at_edges(
+        in_own_arm(treated, np.moveaxis(indices, 1, 0)), centre, slopes, steps
+    )
+    ratio, by_next_edge = ratios[0], cumulative[0]
+    for at, cell in enumerate(EDGE_CELLS[:-1], 1):
+        ratio, by_next_edge = (
+            np.where(cell < last, ratios[at], ratio),
+            np.where(cell < last, cumulative[at], by_next_edge),
+        )
+    endured = by_next_edge - ratio * unspent[last + (CELLS + 1) * treated]
+    uncensored = surviving(cumulative)
+    inverse = np.minimum(1 / np.maximum(uncensored, surviving(endured)), limits)
+
+    # 1 / G grows while a patient is at risk. At censoring, the martingale's jump cancels all of it.
+    standing = inverse * ((ending != np.uint8(Ending.CENSORED)) | (EDGE_CELLS[:, None] < cells))
+    falls = standing[:-1] - standing[1:]
+    coefficients = falls * after
+    coefficients[1:] += (falls * (1 - after))[:-1]
+    coefficients[0] -= standing[0]
+    return inverse[-1], coefficients, usual / middles(uncensored, after)

@@ -14,8 +14,8 @@ from fedeffect.cohort.rows import Places
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.score.plan import FINE_EDGES
-from fedeffect.scoring.totals.clock import CONTINUOUS, EDGE_CELLS, Clock
-from fedeffect.scoring.totals.hazards import CELLS
+from fedeffect.scoring.totals.clock import CONTINUOUS, Clock
+from fedeffect.scoring.totals.hazards import CELLS, EDGE_CELLS
 
 MOST_RAISED = 3.0
 """A site's follow-up stands for at most so many times as much as it has."""

@@ -5,16 +5,18 @@ made steeper, until those who remain are on average as prone to loss as the whol
 patients then stand in for that kind, whatever the outcome. journal/heavy-loss.md has the trials.
 """
 
+import operator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate
 
 import numpy as np
 
+from fedeffect.exact.fused import fused
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, exp, log, total
 from fedeffect.messages.score.plan import MOST_WEIGHT
-from fedeffect.scoring.totals.clock import EDGE_CELLS, Clock
-from fedeffect.scoring.totals.hazards import CELLS, Cells, Hazard
+from fedeffect.scoring.totals.clock import Clock
+from fedeffect.scoring.totals.hazards import EDGE_CELLS, Hazard
 from fedeffect.support.caching import cached_property
 
 _MOST_HAZARD = 10.0
@@ -30,7 +32,8 @@ class Loss:
     after: Floats
     """(intervals, 1): the share of each that comes after its censoring. It is a half unless that is tied."""
     needed: Floats
-    """(intervals, rows), for a random sample of the arm: as `weights` gives them."""
+    """(intervals, rows), for a random sample of the arm: how much likelier than each row a usual patient is
+    to be uncensored during each."""
     proneness: Floats
     """Those rows' log cumulative hazards."""
     in_arm: Floats
@@ -38,12 +41,12 @@ class Loss:
 
     @classmethod
     def of(cls, hazard: Hazard, clock: Clock, indices: Floats, in_arm: Floats) -> "Loss":
-        cumulative = accrued(hazard, hazard.ratios_at(indices[:, :_BALANCED_ROWS], EDGE_CELLS))
+        cumulative = hazard.accrued(indices[:, :_BALANCED_ROWS])
         proneness = log(middles(cumulative) + 1e-9)
         at_edges = hazard.baseline[EDGE_CELLS]
         within = clock.means(hazard.baseline) - at_edges[:-1]
         after = np.clip(within / (np.diff(at_edges) + 1e-9), 0, 1)[:, None]
-        needed = _needed(hazard, after, surviving(cumulative))
+        needed = usual_middles(hazard, after) / middles(surviving(cumulative), after)
         return cls(hazard, clock, after, needed, proneness, in_arm[:_BALANCED_ROWS])
 
     @cached_property
@@ -60,39 +63,30 @@ class Loss:
         proneness = self.proneness - usual[:, None]
         worth = stands_for / self.needed
 
-        def represented(steepness: Floats) -> Floats:
-            return np.minimum(steepened(self.needed, steepness[:, None]), limits) * worth
+        def represented(steepness: Floats) -> tuple[Floats, Floats]:
+            return _represented(self.needed, steepness[:, None], limits, worth, proneness)
 
         steepness = np.zeros(len(room))
         step = 1.0
         for _ in range(_HALVINGS):
             step /= 2
-            imbalance = total(represented(steepness + step) * proneness)
+            imbalance = total(represented(steepness + step)[1])
             steepness += step * (imbalance < -_RESTRAINT * (steepness + step))
-        scale = (len(self.in_arm) + 1) / (total(represented(steepness)) + 1)
+        scale = (len(self.in_arm) + 1) / (total(represented(steepness)[0]) + 1)
         return steepness, np.where(steepness > 0, scale, 1.0)
 
-    def weights(self, indices: Floats, last: Cells) -> tuple[Floats, Floats]:
-        """1 / G at each edge, for some rows; and how much likelier than she a usual patient is to be
-        uncensored during each interval."""
-        baseline = self.hazard.baseline
-        ratios = self.hazard.ratios_at(indices, EDGE_CELLS)
-        cumulative = accrued(self.hazard, ratios)
-        next_edge = EDGE_CELLS.searchsorted(np.arange(CELLS + 1))[last]
-        hers = next_edge, np.arange(len(last))
-        endured = cumulative[hers] - ratios[hers] * (baseline[EDGE_CELLS][next_edge] - baseline[last])
-        at_edges = surviving(cumulative)
-        inverse = 1 / np.maximum(at_edges, surviving(endured))
-        return inverse, _needed(self.hazard, self.after, at_edges)
+
+@fused
+def _represented(
+    needed: Floats, steepness: Floats, limits: Floats, worth: Floats, proneness: Floats
+) -> tuple[Floats, Floats]:
+    represented = np.minimum(steepened(needed, steepness), limits) * worth
+    return represented, represented * proneness
 
 
-def accrued(hazard: Hazard, ratios: Floats) -> Floats:
-    """(edges, rows): the cumulative hazards of rows with these ratios."""
-    return running(np.add, ratios * np.diff(hazard.baseline[EDGE_CELLS], prepend=0.0)[:, None])
-
-
-def _needed(hazard: Hazard, after: Floats, uncensored: Floats) -> Floats:
-    return middles(surviving(hazard.baseline[EDGE_CELLS][:, None]), after) / middles(uncensored, after)
+def usual_middles(hazard: Hazard, after: Floats) -> Floats:
+    """(intervals, 1): a usual patient's chance of being uncensored during each."""
+    return middles(surviving(hazard.baseline[EDGE_CELLS][:, None]), after)
 
 
 def steepened(needed: Floats, steepness: Floats) -> Floats:
@@ -100,14 +94,12 @@ def steepened(needed: Floats, steepness: Floats) -> Floats:
     return needed * (1 + steepness * (needed - 1))
 
 
-def running(operation: np.ufunc, terms: Floats) -> Floats:
-    """`accumulate`, which is slow along a short first axis."""
-    found = terms.copy()
-    for before, row in pairwise(found):
-        operation(before, row, out=row)
-    return found
+def lasting(staying: Floats) -> Floats:
+    """From the chance of staying through each interval, that of staying until its end."""
+    return np.stack(list(accumulate(staying, operator.mul)))
 
 
+@fused
 def surviving(cumulative: Floats) -> Floats:
     return exp(-np.minimum(cumulative, _MOST_HAZARD))
 

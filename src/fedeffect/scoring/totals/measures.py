@@ -5,8 +5,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
+from fedeffect.exact.fused import fused, look_up
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, OutcomePlan, ScorePlan, Swing
 from fedeffect.messages.score.swings import effect_limits
@@ -21,6 +23,8 @@ from fedeffect.study.conditions import Mask
 
 _EDGES = floats(FINE_EDGES)
 WIDTHS = np.diff(_EDGES)
+_PASSED = _EDGES[1:-1].searchsorted(np.arange(1025) / 1024)
+"""The inner edges before each of these times. No two edges lie between one and the next."""
 LEAST_RECORDED = 0.05
 """The floor on a row's chance of having its outcome recorded, as a share of the network's."""
 
@@ -33,8 +37,8 @@ class Modelled:
     residual: Floats
     recorded: Floats
     """The inverse of a row's chance of having the outcome recorded, or 0 if it has not."""
-    tilt: Floats | None = None
-    """For survival, (3, rows): terms of `sealed.SLOPE` and the two that follow it."""
+    tilt: tuple[Places, Floats] | None = None
+    """For survival: the rows with an event, and (3, those rows) terms of `sealed.SLOPE` and the next two."""
     uncarried: Floats | None = None
     """For survival, (4, arms): the site's factors for `sealed.MEMBERS` and the three that follow it."""
 
@@ -49,7 +53,7 @@ def untimed_outcome(
     """`means` and `chances` are in either arm. Without the latter, no row stands for a blank."""
     if what.kind == "continuous":  # no mean lies beyond the bounds, however a model extrapolates
         means = np.clip(means, -what.reach, what.reach)
-    residual = values - np.where(treated, means[1], means[0])
+    residual = values - in_own_arm(treated, means)
     return Modelled(means, residual * known, recording_weights(what, treated, known, chances))
 
 
@@ -57,9 +61,7 @@ def recording_weights(what: OutcomePlan, treated: Mask, known: Mask, chances: Fl
     """`Modelled.recorded`."""
     if chances is None:
         return floats(known)
-    return floats(
-        known / np.maximum(np.where(treated, chances[1], chances[0]), LEAST_RECORDED * what.recorded)
-    )
+    return floats(known / np.maximum(in_own_arm(treated, chances), LEAST_RECORDED * what.recorded))
 
 
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
@@ -115,9 +117,12 @@ def _within_swings(
     return members * kept, weights * kept, sums | swings.sums
 
 
+@fused
 def last_interval(lived: Floats) -> Places:
     """The fine interval in which each row's follow-up ended."""
-    return (_EDGES[1:-1, None] < lived - 1 / ONE).sum(axis=0, dtype=np.uint8).astype(np.intp)
+    time = np.where(lived > 1 / ONE, np.minimum(lived - 1 / ONE, 1.0), 0.0)
+    passed = look_up(_PASSED, (time * 1024).astype(np.intp))
+    return passed + (look_up(_EDGES[1:], passed) < time)
 
 
 def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Named:
@@ -205,27 +210,42 @@ def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Float
 def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     """How far a risk rests on the plan's course of the hazard, and how far off that is."""
     assert outcome.tilt is not None and outcome.uncarried is not None
-    slopes = outcome.tilt[sealed.SLOPE] / sealed.SLOPE_UNIT * rows.weights * outcome.recorded
+    places, tilt = outcome.tilt
+    struck = rows.take(places)
+    slopes = tilt[sealed.SLOPE] / sealed.SLOPE_UNIT * struck.weights * outcome.recorded[places]
     most = FURTHEST * measure.lateness_noise
-    lateness = (
-        rows.held(each, np.abs(each), 2 * most) for each in outcome.tilt[sealed.SCORE :] * rows.inside
-    )
+    lateness = (struck.held(each, np.abs(each), 2 * most) for each in tilt[sealed.SCORE :] * struck.inside)
     members = rows.held(rows.members, rows.members, FURTHEST * sealed.uncarried_noise(measure))
-    terms = outcome.uncarried[..., None] * members
-    terms[sealed.OWN_RISK :] *= outcome.means
     return {
-        "uncarried": summed(rounded(terms)).ravel(),
+        "uncarried": _uncarried(members, outcome.means, outcome.uncarried[..., None]).ravel(),
         "unseen": masked_sums(
-            rows.arms, rows.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_furthest)
+            struck.arms, struck.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_furthest)
         ),
-        "lateness": np.concatenate([masked_sums(rows.arms, each) for each in lateness]),
+        "lateness": np.concatenate([masked_sums(struck.arms, each) for each in lateness]),
     }
+
+
+@fused
+def _uncarried(members: Floats, risks: Floats, factors: Floats) -> Whole:
+    terms = factors * members
+    terms[sealed.OWN_RISK :] *= risks
+    return summed(rounded(terms))
 
 
 def evidence_sums(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     """From (kinds, rows): each row's part in how far a refinement of the models moved the effect."""
     furthest = float(rounded(floats(FURTHEST * measure.evidence_noise)))
-    return summed(np.clip(rows.by_patient(rounded(evidence * rows.inside)), -furthest, furthest))
+    return _summed_within(rows.by_patient(_rounded_inside(evidence, rows.inside)), furthest)
+
+
+@fused
+def _rounded_inside(values: Floats, inside: Mask) -> Floats:
+    return rounded(values * inside)
+
+
+@fused
+def _summed_within(whole_values: Floats, furthest: float) -> Whole:
+    return summed(whole_values.clip(-furthest, furthest))
 
 
 def counted(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask | None = None) -> Floats:

@@ -6,13 +6,16 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedeffect.cohort.rows import Alike, Block
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, floats
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score.plan import MOST_WEIGHT, Heaviest, Measure, ScorePlan
 from fedeffect.scoring.totals.censoring import Censoring
 from fedeffect.scoring.totals.intervals import Uncensored
 from fedeffect.scoring.totals.loss import steepened
 from fedeffect.scoring.totals.measures import WIDTHS
 from fedeffect.scoring.totals.weighted import Retention
+from fedeffect.study.conditions import Mask
 
 
 @dataclass(frozen=True)
@@ -36,10 +39,15 @@ class Weighting:
     def retention(self, block: Block, needed: Floats | None) -> Retention:
         if needed is None:
             return Retention.of(np.ones((len(self.factor), len(block.first))))
-        arms = block.treated.astype(np.intp)
-        if self.steepness.any():
-            needed = steepened(needed, self.steepness.take(arms, axis=1))
-        return Retention.of(np.minimum(needed, MOST_WEIGHT) * self.factor.take(arms, axis=1), self.uncensored)
+        by_arm = self.steepness.T[..., None], self.factor.T[..., None]
+        return Retention.of(_retained(block.treated, needed, *by_arm), self.uncensored)
+
+
+@fused
+def _retained(treated: Mask, needed: Floats, steepness: Floats, factor: Floats) -> Floats:
+    return np.minimum(steepened(needed, in_own_arm(treated, steepness)), MOST_WEIGHT) * in_own_arm(
+        treated, factor
+    )
 
 
 def weightings(plan: ScorePlan, ends: Mapping[Alike, Censoring]) -> dict[Alike, Weighting]:

@@ -14,18 +14,21 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
+from fedeffect.exact.fused import fused
 from fedeffect.exact.linalg import dot, matmul, solve
 from fedeffect.exact.maths import Floats, floats, log, total
+from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score.plan import MOST_WEIGHT, Measure
 from fedeffect.messages.score.sealed import SLOPE_UNIT
-from fedeffect.scoring.totals.clock import CONTINUOUS, EDGE_CELLS
-from fedeffect.scoring.totals.imputation import Imputation
+from fedeffect.scoring.totals.clock import CONTINUOUS
+from fedeffect.scoring.totals.imputation import Imputation, Imputing
 from fedeffect.scoring.totals.intervals import MOST_RAISED
-from fedeffect.scoring.totals.loss import Loss, accrued, middles, surviving
+from fedeffect.scoring.totals.loss import Loss, middles, surviving
 from fedeffect.scoring.totals.measures import Modelled, last_interval
-from fedeffect.scoring.totals.prospects import Prospects
+from fedeffect.scoring.totals.prospects import Prospects, on_scale, risks_ahead
 from fedeffect.study.conditions import Mask
 
 _EVENTS_TO_RAISE = 10.0
@@ -48,7 +51,12 @@ class Timed:
     followed: FollowUp
     indices: Floats
     """(indices, arms, rows): what the model of censoring reads. The first is its own log hazard."""
-    prospects: tuple[Prospects, ...]  # in each arm
+    prospects: Prospects
+
+    def take(self, rows: Places) -> "Timed":
+        followed = FollowUp(self.followed.lived[rows], self.followed.ending[rows])
+        indices, prospects = self.indices.take(rows, axis=2), self.prospects.take(rows)
+        return Timed(self.treated[rows], self.weights[rows], self.known[rows], followed, indices, prospects)
 
     def reach(self, rows: Places) -> float:
         """The time past which none of these rows could have been seen."""
@@ -56,16 +64,12 @@ class Timed:
         is_cut_short = len(rows) and self.followed.ending[rows[lived.argmax()]] == Ending.CENSORED
         return float(lived.max()) if is_cut_short else 1.0
 
-    def traits(self, arm: int, rows: Places) -> Floats:
-        """The log hazards of censoring and of the event."""
-        return np.array([self.indices[0, arm, rows], log(self.prospects[arm].event[rows] + 1e-9)])
-
 
 @dataclass(frozen=True)
 class _Carrying:
     """The weight on a patient's events less those expected, by which they stand for an arm's unseen time.
 
-    It is linear in her `traits`. So it does what refitting the hazard on those would, and the score's
+    It is linear in her `_traits`. So it does what refitting the hazard on those would, and the score's
     variance has the error of that fit.
     """
 
@@ -87,21 +91,24 @@ class _Carrying:
     ) -> "_Carrying":
         in_arm = np.flatnonzero(timed.treated == bool(arm))
         rows = in_arm[:most_rows]
-        weights, prospects = timed.weights[rows], timed.prospects[arm].take(rows)
-        lived = timed.followed.lived[rows] * timed.known[rows]
-        ratios = loss.hazard.ratios_at(timed.indices[:, arm].take(rows, axis=1), EDGE_CELLS)
-        stood_for = np.minimum(_limits(weights, room) * surviving(accrued(loss.hazard, ratios)), 1.0)
+        sample = timed.take(rows)
+        weights, event = sample.weights, sample.prospects.event[arm]
         reached = CONTINUOUS.shares(np.array([timed.reach(in_arm)]))
-        at_stake = prospects.stakes()
-        at_stake *= 1 - np.minimum(middles(stood_for, loss.after), reached)
+        at_stake, by_interval = _seen_or_not(
+            sample.followed.lived * sample.known,
+            _limits(weights, room),
+            event,
+            loss.hazard.accrued(sample.indices[:, arm]),
+            sample.prospects.stakes(arm),
+            floats([loss.after, reached, np.diff(sample.prospects.scale[arm])[:, None]]),
+        )
         unseen = total(at_stake, 0)
-        by_interval = CONTINUOUS.shares(lived) * prospects.event * np.diff(prospects.scale)[:, None]
         seen, late = matmul([np.ones(len(lateness)), lateness], by_interval)
         events = float(total(seen)) + 1e-12
 
-        traits = timed.traits(arm, rows)
+        traits = _traits(sample.indices[0, arm], event)
         centre = dot(traits, seen) / events
-        terms = _terms(traits, centre)
+        terms = _terms(traits, centre[:, None])
         ridge = events * (_STEADYING_SHARE + _STEADYING_ROWS / max(len(rows), 1))
         gram = dot(terms[:, None], terms * seen) + np.diag([1e-12, ridge, ridge])
         coefficients = solve(gram, dot(terms[:, None], [unseen, late])).T
@@ -118,56 +125,112 @@ class _Carrying:
         factors = np.clip([1.0, 1.0, slope, MOST_WEIGHT * events / at_stake_in_all], -1.0, 1.0)
         return cls(centre, coefficients, most, lateness, float(spread), float(beyond), share * factors)
 
-    def of(self, traits: Floats, lived: Floats, had_event: Mask, limits: Floats) -> tuple[Floats, Floats]:
-        """Each row's weight, and what each event adds to `Modelled.tilt`."""
-        weights, usual = matmul(self.coefficients, _terms(traits, self.centre))
-        weights = np.clip(weights, -1.0, np.minimum(limits, self.most))
-        score = self.lateness[last_interval(lived[had_event])] - usual[had_event]
-        return weights, floats([weights[had_event] * self.beyond, score, np.full(len(score), self.spread)])
+
+@fused
+def _seen_or_not(
+    lived: Floats, limits: Floats, event: Floats, accrued: Floats, stakes: Floats, intervals: Floats
+) -> tuple[Floats, Floats]:
+    """(fine intervals, rows): the stakes in the time that goes unseen, and the events due in the rest."""
+    after, reached, steps = intervals
+    stood_for = np.minimum(limits * surviving(accrued), 1.0)
+    unseen = 1 - np.minimum(middles(stood_for, after), reached)
+    return stakes * unseen, CONTINUOUS.shares(lived) * event * steps
 
 
 @dataclass(frozen=True)
 class RiskScore:
     """One outcome's, at one site. Its fields are by arm."""
 
-    losses: tuple[Loss, ...]
+    imputing: Imputing
     room: Floats
     """How far one row may move the sum."""
     carrying: tuple[_Carrying, ...]
 
     @classmethod
-    def fit(cls, measure: Measure, losses: tuple[Loss, ...], sample: Timed) -> "RiskScore":
+    def fit(cls, measure: Measure, losses: Sequence[Loss], imputing: Imputing, sample: Timed) -> "RiskScore":
         room = measure.if_even.score_furthest / measure.plan.rows_each
-        lateness = map(_lateness, (each.scale for each in sample.prospects), measure.uncensored)
+        lateness = map(_lateness, sample.prospects.scale, measure.uncensored)
         most_rows = _CARRYING_ROWS if measure.outcome else len(sample.treated)
         carrying = (
             _Carrying.fit(sample, arm, losses[arm], room[arm], its, most_rows)
             for arm, its in enumerate(lateness)
         )
-        return cls(losses, room, tuple(carrying))
+        return cls(imputing, room, tuple(carrying))
 
-    def of(self, timed: Timed, usual: Sequence[Imputation]) -> Modelled:
-        """`usual` is each arm's, for a follow-up that is this outcome's in most rows."""
-        count = len(timed.treated)
-        risks, residual, tilt = np.empty((2, count)), np.empty(count), np.zeros((3, count))
-        for arm, (prospects, imputation) in enumerate(zip(timed.prospects, usual, strict=True)):
-            rows = imputation.rows
-            ahead = prospects.ahead()[:-1]
-            risks[arm] = ahead[0]
-            followed = FollowUp(timed.followed.lived[rows], timed.followed.ending[rows])
-            # A limit that waited to see who has the event would fall on events alone, and lower the risk.
-            limits = _limits(timed.weights[rows], self.room[arm])
-            inverse, on_ahead = imputation.of(followed, timed.known[rows], limits, prospects.interpolation())
-            had_event = followed.ending == np.uint8(Ending.EVENT)
-            carried, if_event = self.carrying[arm].of(
-                timed.traits(arm, rows), followed.lived, had_event, limits - 1
-            )
-            surprise = had_event - prospects.take(rows).expected(followed.lived)
-            imputed = total(on_ahead * ahead.take(rows, axis=1), 0)
-            residual[rows] = inverse * had_event + imputed + carried * surprise
-            tilt[:, rows[had_event]] = if_event
+    def of(self, timed: Timed, usual: Imputation) -> Modelled:
+        """`usual` is for a follow-up that is this outcome's in most rows."""
+        risks, residual, carried, limits, is_apart = self._scored(timed, usual)
+        if len(few := np.flatnonzero(is_apart)):
+            theirs = timed.take(few)
+            own = self.imputing.of(theirs.treated, theirs.indices, theirs.followed, theirs.known, limits[few])
+            residual[few] = self._scored(theirs, own)[1]
+
+        struck = np.flatnonzero(timed.followed.ending == np.uint8(Ending.EVENT))
+        arms, (weights, expected) = timed.treated[struck].astype(np.intp), carried.take(struck, axis=1)
+        beyond, spread = floats([(each.beyond, each.spread) for each in self.carrying])[arms].T
+        lateness = floats([each.lateness for each in self.carrying])[
+            arms, last_interval(timed.followed.lived[struck])
+        ]
+        tilt = struck, floats([weights * beyond, lateness - expected, spread])
         uncarried = np.column_stack([each.uncarried for each in self.carrying])
-        return Modelled(risks, residual, np.ones(count), tilt, uncarried)
+        return Modelled(risks, residual, np.ones(len(residual)), tilt, uncarried)
+
+    def _scored(self, timed: Timed, imputation: Imputation) -> tuple[Floats, Floats, Floats, Floats, Mask]:
+        prospects, followed = timed.prospects, timed.followed
+        return _scored(
+            timed.treated,
+            timed.weights,
+            timed.known
+            & (
+                (followed.lived != imputation.followed.lived)
+                | (followed.ending != imputation.followed.ending)
+            ),
+            followed.ending,
+            on_scale(timed.treated, followed.lived, prospects.scale),
+            timed.indices[0],
+            prospects.event,
+            prospects.competing,
+            imputation.inverse,
+            *prospects.on_knots(imputation.coefficients),
+            spans=prospects.spans,
+            room=self.room[:, None],
+            most=floats([[each.most] for each in self.carrying]),
+            centre=floats([each.centre[:, None] for each in self.carrying]),
+            slopes=floats([each.coefficients[..., None] for each in self.carrying]),
+        )
+
+
+@fused
+def _scored(
+    treated: Mask,
+    weights: Floats,
+    is_apart: Mask,
+    ending: NDArray[np.uint8],
+    on_its_scale: Floats,
+    losing: Floats,
+    event: Floats,
+    competing: Floats,
+    inverse: Floats,
+    *on_ahead: Floats,
+    spans: Floats,
+    **by_arm: Floats,
+) -> tuple[Floats, Floats, Floats, Floats, Mask]:
+    """The risk in each arm; the residual; the weight of its `_Carrying`, and the lateness that is expected;
+    the limit on 1 / G; and whether the row needs an imputation of its own."""
+    room, most, centre, slopes = (in_own_arm(treated, each) for each in by_arm.values())
+    # A limit that waited to see who has the event would fall on events alone, and lower the risk.
+    limits, own_event = _limits(weights, room), in_own_arm(treated, event)
+    terms = _terms(_traits(in_own_arm(treated, losing), own_event), centre)
+    carried, lateness = floats(sum(slopes[:, at] * term for at, term in enumerate(terms)))
+    carried = carried.clip(-1.0, np.minimum(limits - 1, most))
+
+    ahead = risks_ahead(event, competing, spans)[:-1]
+    imputed = total(
+        in_own_arm(treated, np.stack(on_ahead)) * in_own_arm(treated, np.moveaxis(ahead, 1, 0)), 0
+    )
+    had_event = ending == np.uint8(Ending.EVENT)
+    residual = inverse * had_event + imputed + carried * (had_event - own_event * on_its_scale)
+    return ahead[0], residual, np.stack([carried, lateness]), limits, is_apart | (inverse > limits)
 
 
 def _lateness(scale: Floats, uncensored: Floats) -> Floats:
@@ -186,10 +249,15 @@ def _lateness(scale: Floats, uncensored: Floats) -> Floats:
     return floats(lateness / max(deviation, np.abs(lateness).max() / _LATEST))
 
 
+def _traits(losing: Floats, event: Floats) -> Floats:
+    """The log hazards of censoring and of the event."""
+    return np.stack([losing, log(event + 1e-9)])
+
+
 def _terms(traits: Floats, centre: Floats) -> Floats:
-    return np.vstack([np.ones(traits.shape[1]), traits - centre[:, None]])
+    return np.concatenate([np.ones_like(traits[:1]), traits - centre])
 
 
-def _limits(weights: Floats, room: float) -> Floats:
+def _limits(weights: Floats, room: Floats | float) -> Floats:
     """On each row's 1 / G."""
     return np.clip(room / np.maximum(weights, 1e-9), 1.0, MOST_WEIGHT)

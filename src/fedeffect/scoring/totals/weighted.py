@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Block, Places
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, expit, floats, logit
 from fedeffect.exact.row_sums import ONE, Whole
-from fedeffect.learner.interface import Fitted, members_of
+from fedeffect.learner.interface import Fitted, in_own_arm, members_of
 from fedeffect.messages.learner.regressions import tilt
 from fedeffect.messages.score.plan import Heaviest
 from fedeffect.scoring.totals.intervals import NOBODY_LOST, Uncensored
@@ -147,7 +148,7 @@ class WeightedRows:
         return np.add.reduceat(whole_values, np.flatnonzero(self.first), axis=-1)
 
     def of_own_arm(self, pair: Floats) -> Floats:
-        return pair.take(self._arm)
+        return in_own_arm(self.treated, pair[:, None])
 
     def room(self, sizes: Floats, furthest: Floats) -> Floats:
         """For each row, its arm's limit over the sum of its patient's `sizes` in that arm."""
@@ -155,7 +156,7 @@ class WeightedRows:
             sizes = np.bincount(self._patient_in_arm, sizes)[self._patient_in_arm].astype(
                 np.float64, copy=False
             )
-        return self.of_own_arm(furthest) / np.maximum(np.abs(sizes), 1 / ONE)
+        return _room(self.treated, sizes, furthest[:, None])
 
     def held(self, values: Floats, sizes: Floats, furthest: Floats) -> Floats:
         """The values, lowered in proportion where there is too little `room` for their sizes."""
@@ -173,10 +174,9 @@ class WeightedRows:
         """With so much added to each row's log odds of treatment."""
         if shifts is None:
             return self
-        propensity = np.clip(expit(logit(self.propensity) + shifts), 1 / ONE, 1 - 1 / ONE)
-        members = members_of(self.estimand, propensity, self.treated) * self.inside
-        moved = replace(self, propensity=propensity, members=members)
-        return replace(moved, weights=self.weights * self._own(moved._unlimited) / self._own(self._unlimited))
+        given = self.treated, self.inside, self.weights, self.propensity, self.recording, shifts
+        propensity, members, weights = _shifted(*given, self.estimand)
+        return replace(self, propensity=propensity, members=members, weights=weights)
 
     def recorded(self, chances: Floats) -> "WeightedRows":
         """With weights by which the rows that have an outcome recorded stand for those that do not."""
@@ -217,19 +217,13 @@ class WeightedRows:
         return np.array([np.count_nonzero(each) * int(ONE) for each in has_row])
 
     @cached_property
-    def _arm(self) -> Places:
-        return self.treated.astype(np.intp)
-
-    @cached_property
     def _patient_in_arm(self) -> Places:
-        return 2 * self.patient + self._arm
+        return 2 * self.patient + self.treated
 
     @cached_property
     def _unlimited(self) -> Floats:
         """The inverse probability weight that each row would have in either arm."""
-        tilted = tilt(self.propensity, self.estimand)
-        weights = floats([tilted / (1 - self.propensity), tilted / self.propensity])
-        return weights if self.recording is None else weights / self.recording
+        return _inverses(self.propensity, self.recording, self.estimand)
 
     def _affordable(self, heaviest: Heaviest) -> Floats:
         """(2, rows): the most weight that each row could have in either arm, over what it would need."""
@@ -242,4 +236,32 @@ class WeightedRows:
         return self._own(self._unlimited) > self.of_own_arm(floats(heaviest.row))
 
     def _own(self, by_arm: Floats) -> Floats:
-        return np.where(self.treated, by_arm[1], by_arm[0])
+        return in_own_arm(self.treated, by_arm)
+
+
+@fused
+def _room(treated: Mask, sizes: Floats, furthest: Floats) -> Floats:
+    return in_own_arm(treated, furthest) / np.maximum(np.abs(sizes), 1 / ONE)
+
+
+@fused
+def _inverses(propensity: Floats, recording: Floats | None, estimand: Estimand) -> Floats:
+    weights = tilt(propensity, estimand) / np.stack([1 - propensity, propensity])
+    return weights if recording is None else weights / recording
+
+
+@fused
+def _shifted(
+    treated: Mask,
+    inside: Mask,
+    weights: Floats,
+    propensity: Floats,
+    recording: Floats | None,
+    shifts: Floats,
+    estimand: Estimand,
+) -> tuple[Floats, Floats, Floats]:
+    moved = np.clip(expit(logit(propensity) + shifts), 1 / ONE, 1 - 1 / ONE)
+    after, before = (
+        in_own_arm(treated, _inverses(each, recording, estimand)) for each in (moved, propensity)
+    )
+    return moved, members_of(estimand, moved, treated) * inside, weights * after / before
