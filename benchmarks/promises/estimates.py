@@ -9,6 +9,7 @@ from typing import Self
 from benchmarks.promises.questions import questions
 from benchmarks.promises.record import Call, Content, Posed, Record, Seen, SiteEntry
 from fedeffect import synth
+from fedeffect.site.access.verdict import SITS_OUT
 
 CONTRIBUTED = ("included", "discordant")
 MISSING = ("absent", "declined", "not_estimable")
@@ -26,6 +27,7 @@ class Counts:
     cohort: dict[str, int]
     subgroups: dict[str, dict[str, int]]
     smaller_arm: dict[str, int] = field(default_factory=dict)
+    world: synth.World | None = None
 
     @classmethod
     def of_each_question(cls, world: synth.World) -> list[Self]:
@@ -44,6 +46,7 @@ class Counts:
                     name: min(site.cohort.rows_treated, site.cohort.rows - site.cohort.rows_treated)
                     for name, site in truth.sites.items()
                 },
+                world,
             )
             for key, truth in zip(distinct, synth.truths(world, [*distinct.values()]), strict=True)
         }
@@ -70,7 +73,8 @@ class Version:
 
     @property
     def is_whole(self) -> bool:
-        return not (self.seen.missed_planning or self.sites("absent"))
+        sat_out = any(site.reason == SITS_OUT for site in self.content.sites)
+        return not (self.seen.missed_planning or self.sites("absent") or sat_out)
 
     def steps_sent(self, record: Record, site: str) -> set[str]:
         return {line.note for line in record.sent[site, self.seen.study]}

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+from benchmarks.promises.budgets import is_short_by_sitting_out
 from benchmarks.promises.calls import progress
 from benchmarks.promises.estimates import COUNT_NOISE, SIGMAS, Counts
 from benchmarks.promises.record import NO_ANSWER, Call, Record, Seen
@@ -132,6 +133,8 @@ def every_study_ends(record: Record, truth: list[Counts]) -> Iterator[str]:
         last = max((seen for _, seen in sightings), key=progress)
         posed = record.posed[last.title]
         if _is_hidden_by_noise(last, posed.coverage, truth[posed.question]):
+            continue
+        if is_short_by_sitting_out(record, last, truth[posed.question]):
             continue
         if last.state in ("pending", "failed") or (last.state == "published" and not last.closed):
             yield f"{study} ({last.title}) was left {_tell(last)}. {last.reason or ''}"

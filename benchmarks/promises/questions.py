@@ -1,9 +1,11 @@
 """What the clients ask."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 from benchmarks.promises.fleet import REGISTRIES
+from benchmarks.promises.record import Posed
 from fedeffect import synth
 
 OLDER = ("age", ">=", 45)
@@ -28,6 +30,15 @@ class Question:
 
 def questions(world: synth.World) -> list[Question]:
     return [*own(world), *near(world), *further(world)]
+
+
+def document_of(among: Sequence[Question], posed: Posed) -> dict[str, Any]:
+    study = among[posed.question].document() | {"title": posed.title, "seed": posed.seed}
+    if posed.coverage:
+        study["coverage"] = posed.coverage
+    if posed.probe:
+        study |= {"covariates": among[0].study.covariates[:1], "modifiers": [], "subgroups": {}}
+    return study
 
 
 def own(world: synth.World) -> list[Question]:

@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedeffect.dictionary.guesses import ListedGuess
+from fedeffect.site.home import SiteHome
 
 FILE, EPISODES = "record.jsonl.gz", "faults.jsonl"
 LOGS = "logs"
@@ -54,6 +55,10 @@ class Posed(Part, frozen=True, tag=True):
     probe: bool = False
     dry_run: bool = False
     series: str | None = None
+
+    def bare(self) -> "Posed":
+        """What a site is asked, which twins share."""
+        return replace(self, title="", key="", coverage=None, series=None)
 
 
 class SiteEntry(Part, frozen=True):
@@ -239,6 +244,14 @@ class Discarded:
     studies: frozenset[str]
 
 
+@dataclass(frozen=True)
+class Budgeted:
+    """The `approval.budget` in a site's policy."""
+
+    site: str
+    budget: float
+
+
 RESIZES = ("grow", "shrink", "lone-folder", "lone-home")
 SEATING_S = 3.0
 """The coordinators record their seats a moment after they serve."""
@@ -261,9 +274,11 @@ class Record:
     """The summaries in the release logs, by site and study."""
     discarded: Discarded | None = None
     """None if the nodes' own logs were not kept."""
+    budgets: dict[str, float] = field(default_factory=dict)
+    """For the sites whose policies were kept."""
 
     @classmethod
-    def of(cls, lines: Iterable[Line | Episode | Sent | Discarded]) -> Self:
+    def of(cls, lines: Iterable[Line | Episode | Sent | Discarded | Budgeted]) -> Self:
         began, *rest = lines
         assert isinstance(began, Began)
         record = cls(began)
@@ -286,6 +301,8 @@ class Record:
                     record.phases[line.name] = line.at
                 case Discarded():
                     record.discarded = line
+                case Budgeted():
+                    record.budgets[line.site] = line.budget
                 case Episode():
                     record.episodes.append(line)
                 case Sent(kind="envelopes"):
@@ -332,7 +349,7 @@ class Record:
         return f"{call.actor}'s {call.verb} via {call.via or 'any'} at {start:.3f}-{end:.3f}"
 
 
-def read_lines(folder: Path) -> list[Line | Episode | Sent | Discarded]:
+def read_lines(folder: Path) -> list[Line | Episode | Sent | Discarded | Budgeted]:
     """The record and the sites' release logs, with the faults and the nodes' own logs if they were kept."""
     decoder, faults = msgspec.json.Decoder(Line), folder / EPISODES
     episodes = msgspec.json.Decoder(Episode).decode_lines(faults.read_bytes()) if faults.exists() else []
@@ -344,5 +361,9 @@ def read_lines(folder: Path) -> list[Line | Episode | Sent | Discarded]:
     logs = [log.read_bytes() for log in folder.rglob("*.log")]
     studies = (study for log in logs for study in _DISCARDED.findall(log))
     discarded = [Discarded(frozenset(study.decode() for study in studies))] if logs else []
+    policies = folder.glob("fleet/nodes/*/policy.toml")
+    budgets = [
+        Budgeted(each.parent.name, SiteHome(each.parent).policy().approval.budget) for each in policies
+    ]
     with gzip.open(folder / FILE) as file:
-        return [*map(decoder.decode, file), *episodes, *sent, *discarded]
+        return [*map(decoder.decode, file), *episodes, *sent, *discarded, *budgets]

@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from benchmarks.promises.estimates import CONTRIBUTED, Counts, Version, versions
 from benchmarks.promises.record import NO_ANSWER, Record
+from fedeffect.site.access.verdict import SITS_OUT
 
 STEADY_S = 2.0
 """A coordinator that answers its own reader at least this often is serving."""
@@ -60,7 +61,8 @@ def faults_drop_no_site(record: Record) -> Iterator[str]:
 
     Tables and policies are fixed, and the same rows may be asked for any number of times. So a site
     that has contributed to a question may not refuse it in a study that is sent later. The
-    combiner may still set it aside, which depends on who else answered.
+    combiner may still set it aside, which depends on who else answered. And `budgets` judges a site that
+    sits out, since a new seed makes a new answer.
     """
     sent = record.first_sent()
     given: dict[tuple[int, bool, str], Version] = {}
@@ -72,7 +74,7 @@ def faults_drop_no_site(record: Record) -> Iterator[str]:
             before = given.get((*question, name))
             if any(words in (site.reason or "") for words in BLAMES_A_FAULT):
                 yield f"{version} lacks {name} for good: {site.reason}"
-            elif name in version.set_aside(record):
+            elif name in version.set_aside(record) or site.reason == SITS_OUT:
                 continue
             elif before and before.call.end < sent[version.posed.title]:
                 yield f"{version} lacks {name}, which answered the same question in {before}: {site.reason}"

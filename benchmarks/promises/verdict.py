@@ -4,7 +4,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from benchmarks.promises import cold, estimates, history, outages, series, service, summaries
+from benchmarks.promises import budgets, cold, estimates, history, outages, series, service, summaries
 from benchmarks.promises.estimates import Counts
 from benchmarks.promises.record import Record
 
@@ -49,6 +49,7 @@ AGAINST_THE_TRUTH = (
     summaries.dry_runs_count_once,
     service.waits_only_for_its_sites,
     service.only_chosen_sites_answer,
+    budgets.sits_out_only_for_cause,
 )
 
 

@@ -211,11 +211,7 @@ class Workload:
         return posed
 
     def _body(self, posed: Posed) -> study_api.Submission:
-        study = self._questions[posed.question].document() | {"title": posed.title, "seed": posed.seed}
-        if posed.coverage:
-            study["coverage"] = posed.coverage
-        if posed.probe:
-            study |= {"covariates": self._questions[0].study.covariates[:1], "modifiers": [], "subgroups": {}}
+        study = questions.document_of(self._questions, posed)
         return study_api.Submission(key=posed.key, study=study, dry_run=posed.dry_run)
 
     async def _reader(self, home: Home, via: str | None) -> None:

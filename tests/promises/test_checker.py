@@ -37,6 +37,7 @@ from benchmarks.promises.record import (
     read_lines,
 )
 from fedeffect.dictionary.guesses import ListedGuess
+from fedeffect.site.access.verdict import SITS_OUT
 
 ROWS = {"big": 7000, "mid": 2000, "small": 1000}
 TRUTH = [Counts(ROWS, {"old": {"big": 700, "mid": 200, "small": 100}})]
@@ -255,6 +256,7 @@ DOCTORED = [
         change("early", sites=(BIG, MID, replace(DECLINED, reason="An unexpected fault"))),
     ),
     ("faults_drop_no_site", change("strict content", sites=(*STRICT.sites[:2], DECLINED))),
+    ("sits_out_only_for_cause", small_is(reason=SITS_OUT)),
     ("waits_only_for_its_sites", change_seen("retry", waiting_for=("stranger",))),
     ("waits_only_for_its_sites", change_seen("second", waiting_for=("small",))),
     ("no_export_is_invented", change("log late", answer=Answer(exports=(("ann", 1), ("ann", 2), ("bo", 1))))),
