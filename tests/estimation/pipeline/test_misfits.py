@@ -101,6 +101,17 @@ def test_the_plan_has_room_for_a_late_site_with_several_times_the_old_or_the_ble
     assert np.mean(widths, 0).max() < 1.06
 
 
+@pytest.mark.parametrize(
+    ("others", "reluctance", "misfit"), [(0, 2.0, True), (3, 2.0, False), (3, -5.0, True)]
+)
+def test_a_subgroup_needs_the_room_that_it_would_have_alone_unless_it_calls_for_far_more(
+    others, reluctance, misfit
+):
+    subgroups = {"old": "age >= 85"} | {f"over {age}": f"age >= {age}" for age in range(40, 40 + others)}
+    late = {"age": 76, "old_reluctance": reluctance}
+    assert found(BINARY | {"subgroups": subgroups}, {}, late) == ["subgroups"] * misfit
+
+
 def test_a_late_site_that_seems_to_use_other_units_is_a_misfit():
     sites = {f"site_{at}": site([0, at]) for at in range(4)} | {"late": site([0, 9])}
     for at, (name, columns) in enumerate(sites.items()):

@@ -31,6 +31,8 @@ _MATERIAL = 0.05
 """Sites with less than this share of each arm leave no imbalance that matters."""
 _MOST_GROWTH = 1.25
 """Of a count's share of the rows, over the share that was planned for."""
+_FAR_MORE = 1.5
+"""Of a subgroup's limit on weights. Beyond it, a new plan narrowed the interval by over a quarter."""
 _SURE = 3.5  # standard deviations of chance and noise
 _OF_STATED = 4.0  # the variance of the noise on a site's stated rows, at most, over that on a count
 _LOST_FOR_EACH = 4  # who is followed to the horizon, at a site that the Census calls short
@@ -110,13 +112,19 @@ class _Scored:
         return bool((found > np.maximum(_MOST_GROWTH * planned, planned + _SURE * np.sqrt(variances))).any())
 
     def _lacks_room(self, subgroup: Measure, rows: Floats) -> bool:
-        """Whether these rows call for a higher limit on weights than `_MOST_GROWTH` of the planned ones."""
-        plan = self.asked.plan
+        """Whether these rows need a higher limit on weights than `_MOST_GROWTH` of the planned ones get.
+
+        They need what a study with no other subgroup gets. Any more comes with the noise that hides a patient
+        in several, so it counts only if it is far more.
+        """
+        plan = replace(self.asked.plan, room=UNSET, cuts=UNSET, repeats=UNSET)
         control, treated = (rows.clip(1.0) * sum(plan.headline.whom.rows) / total(self._rows)).tolist()
         populations = [*plan.populations]
-        populations[subgroup.population] = replace(subgroup.whom, rows=(control, treated))
-        needed = replace(plan, populations=tuple(populations), room=UNSET).measures()[subgroup.population]
-        return bool((needed.if_even.furthest > math.sqrt(_MOST_GROWTH) * subgroup.if_even.furthest).any())
+        populations[subgroup.population] = found = replace(subgroup.whom, rows=(control, treated))
+        (alone,) = replace(plan, populations=(populations[0], found)).subgroups()
+        usual = replace(plan, populations=tuple(populations)).measures()[subgroup.population]
+        needed = np.maximum(alone.furthest / math.sqrt(_MOST_GROWTH), usual.furthest / _FAR_MORE)
+        return bool((needed > subgroup.if_even.furthest).any())
 
     def _cuts_frequent_patients(self) -> bool:
         """Whether the limits left many rows uncounted, or were rehearsed without many that may need more."""
