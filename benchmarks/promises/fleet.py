@@ -53,9 +53,7 @@ class Fleet:
         scenario = SCENARIOS[recipe.pop("scenario")]
         if (more := (kept or 0) / (sizes := scenario.sizes).sites) > 1:
             scenario = replace(scenario, sizes=replace(sizes, sites=kept, total=round(more * sizes.total)))
-        world = scenario.world(**recipe)
-        world = world.having({registry: partial(_enrolled, registry) for registry in REGISTRIES})
-        world = replace(world, columns=(*world.columns, *REGISTRIES))
+        world = with_registries(scenario.world(**recipe))
         step = len(world.sites) // (kept or len(world.sites))
         return replace(world, sites=world.sites[step // 2 :: step][:kept])
 
@@ -64,6 +62,11 @@ class Fleet:
 
     def analysts(self) -> list[Home]:
         return [Home(path) for path in sorted((self.path / "homes").glob("analyst-*"))]
+
+
+def with_registries(world: synth.World) -> synth.World:
+    world = world.having({registry: partial(_enrolled, registry) for registry in REGISTRIES})
+    return replace(world, columns=(*world.columns, *REGISTRIES))
 
 
 def enrol(

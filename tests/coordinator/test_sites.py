@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fedeffect.console import wording
+from fedeffect.console import waits
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.services import delays, receipts
 from fedeffect.coordinator.services.denied import Denied
@@ -90,8 +90,8 @@ def test_a_slow_study_says_which_sites_it_waits_for_and_why(simulated):
         await asyncio.sleep(delays.SLOW_S + 1)
         status = await net.analyst.status(study)
         assert status.progress.delays == {"a": "offline", "b": "held", "c": "computing"}
-        assert wording.awaited(status) == ["a (offline)", "b (holding it for approval)", "c (computing)"]
-        (metric,) = delays.SlowStudies(net.driver_of(study).run.coordinator.components).collect()
+        assert waits.awaited(status) == ["a (offline)", "b (holding it for approval)", "c (computing)"]
+        metric, *_ = delays.SlowStudies(net.driver_of(study).run.coordinator.components).collect()
         labels = {"study": study, "round": "1", "step": "profile", "site": "a", "why": "offline"}
         assert (metric.samples[0].labels, len(metric.samples)) == (labels, 3)
 

@@ -47,6 +47,9 @@ def test_a_site_with_six_treated_patients_waits_until_it_can_seal(tmp_path):
             eventually(lambda: all(("summary", "score") in sent(name, waiting) for name in LARGE))
             assert "envelopes" not in dict(sent("north", waiting))
             eventually(lambda: network.json("show", waiting)["progress"]["delays"] == {"small": "held"})
+            eventually(
+                lambda: network.json("show", waiting)["progress"]["held_for"] == {"small": "coordinators"}
+            )
             assert not sent("small", waiting)
 
         def accept(name):

@@ -282,6 +282,7 @@ async def test_held_studies_wait_for_the_hospital(site):
     site.script.post("no", PROFILE)
     assert (await site.script.ask("trusted", PROFILE, owner="tess")).route == "summary"
     await until(lambda: site.script.sent("poll")[-1].body.count(b'"held"') == 2)
+    assert site.script.sent("poll")[-1].body.count(b'"held_for":"review"') == 2
     held = operator.held_studies(site.home.path)
     assert [(h.study, h.title, h.question) for h in held] == [
         ("yes", "Wanted", question()),

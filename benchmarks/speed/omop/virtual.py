@@ -1,11 +1,12 @@
-"""The OMOP hour in virtual time, on the production coordinator and the sites' own scheduler.
+"""The OMOP hour or the flat week in virtual time, on the production coordinator and the sites' own scheduler.
 
 \b
-python -m benchmarks.speed.omop.virtual 0 1 2 3
+python -m benchmarks.speed.omop.virtual 0 1 2 3 [--flat]
 
-Arrivals, faults and the measure are those of `benchmarks.speed.omop`, for each seed. The statistics are toys,
-which take the time that the real ones were measured to. There is one coordinator, no site lacks memory, and a
-crash is a freeze. A plan is taken to suit late sites unless they hold over `--misfit` of the patients.
+Arrivals, faults and the measure are those of `benchmarks.speed.omop`, or of `benchmarks.speed week`, for each
+seed. The statistics are toys, which take the time that the real ones were measured to, and reuse nothing.
+There is one coordinator, no site lacks memory, and a crash is a freeze. A plan is taken to suit late sites
+unless they hold over `--misfit` of the patients.
 """
 
 import asyncio
@@ -14,21 +15,27 @@ import logging
 import math
 import os
 import random
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
+from typing import Any
 from unittest import mock
 
 import click
 import numpy as np
 from msgspec.structs import replace
+from pyarrow.parquet import filters_to_expression
 
+from benchmarks.promises.fleet import with_registries
+from benchmarks.speed import traffic as flat
 from benchmarks.speed.omop import traffic
 from benchmarks.speed.omop.world import network
 from benchmarks.speed.record import Outcome
 from benchmarks.speed.report import forced_s, spread
 from benchmarks.speed.trouble import Schedule
+from fedeffect import synth
 from fedeffect.coordinator.compute.interface import EncodedStep
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -46,11 +53,68 @@ SPARSE_ROUNDS = 12
 STEPS = ("profile", *["sparse"] * SPARSE_ROUNDS, "propose", *["fit"] * 9, "census", "score")
 SLICE_S, CLOSING_S, END_S = 0.25, 0.25, 9000
 SHARED_PACE = 0.72  # of each of two tasks that compute at once
-MEASURED_ROWS = 61_000
+MEASURED_ROWS, MEASURED_FLAT_ROWS = 61_000, 1_060_000
+FLAT_STEPS = ("profile", "propose", *["fit"] * 10, "census", "score")
+FLAT_STUDIES, FLAT_SCALE = 200, 0.2
 
 
-def cost_s(step: str, rows: int, people: int) -> float:
-    """At a healthy site with so many rows in the cohort, and people in its tables."""
+@dataclass(frozen=True)
+class Arrival:
+    at_s: float
+    analyst: int
+    coverage: dict[str, Any] | None
+    rows: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Hour:
+    people: dict[str, int]
+    arrivals: list[Arrival]
+    steps: Sequence[str]
+    cost_s: Callable[[str, int, int], float]
+    """Of a step, at a healthy site with so many rows in the cohort, and people in its tables."""
+
+
+def omop_hour(seed: int) -> Hour:
+    people = {site.name: site.patients for site in network(1, SITES, 0).sites}
+    studies = (each for each in traffic.week(STUDIES, STUDIES, seed) if each.kind == "study")
+    arrivals = [Arrival(s.at_s, s.analyst, s.coverage, cohort_of(s.question, people)) for s in studies]
+    return Hour(people, arrivals, STEPS, omop_cost_s)
+
+
+def flat_hour(seed: int) -> Hour:
+    """Cohorts are scaled up from those of a network with a hundredth of the rows."""
+    world, small = (with_registries(synth.make_world("meridian", FLAT_SCALE / each)) for each in (1, 100))
+    people, studies = {site.name: site.rows for site in world.sites}, flat.catalogue(small)
+    tables = {site.name: synth.sample(small, site.name).table for site in small.sites}
+
+    @cache
+    def rows(cohort) -> dict[str, int]:
+        tests = [*cohort]
+        kept = {s: each.filter(filters_to_expression(tests)) if tests else each for s, each in tables.items()}
+        return {s: max(people[s] * len(kept[s]) // len(tables[s]), 21) for s in people}
+
+    arrivals = [
+        Arrival(each.at_s, each.analyst, each.changes.get("coverage"), rows(studies[each.study].cohort))
+        for each in flat.week(world, FLAT_STUDIES, 3600, 300, seed)
+    ]
+    return Hour(people, arrivals, FLAT_STEPS, flat_cost_s)
+
+
+def flat_cost_s(step: str, rows: int, people: int) -> float:
+    size = rows / MEASURED_FLAT_ROWS
+    return {
+        "compile": 0.05 + 0.3 * people / MEASURED_FLAT_ROWS,
+        "profile": 0.05 + 0.2 * size,
+        "own steps": 0.0,
+        "propose": 0.2 + 1.1 * min(rows / 3e5, 1),
+        "fit": 0.02 + 0.08 * min(rows / 3e5, 1),
+        "census": 0.05 + 0.25 * size,
+        "score": (0.3 + 4.6 * size) / 1.6,
+    }[step]
+
+
+def omop_cost_s(step: str, rows: int, people: int) -> float:
     size = rows / MEASURED_ROWS
     return {
         "compile": 1 + people / 8e6 * 5 + rows / 113e3 * 5,
@@ -65,9 +129,9 @@ def cost_s(step: str, rows: int, people: int) -> float:
 
 
 class Compute(toy.ToyCompute):
-    def __init__(self, ledger, misfit):
+    def __init__(self, ledger, steps, misfit):
         super().__init__(ledger, CLOSING_S)
-        self._misfit = misfit
+        self._steps, self._misfit = steps, misfit
 
     async def first(self, question, registered=None, dry_run=False, analyst=""):
         return EncodedStep("profile", canonical_json([question]), b"[0, []]", None, False)
@@ -78,7 +142,7 @@ class Compute(toy.ToyCompute):
         if at == 0:
             read = await self._read(summaries)
             largest = sorted(read, key=lambda site: -read[site]["rows"])[:3]
-        step = STEPS[at + 1]
+        step = self._steps[at + 1]
         request, memo = canonical_json([round.request, sorted(summaries)]), canonical_json([at + 1, largest])
         return EncodedStep(
             step, request, memo, tuple(largest) if step == "propose" else None, step == "score"
@@ -90,11 +154,13 @@ class Compute(toy.ToyCompute):
 
 
 class Site(toy.ToySite):
-    """It runs at `pace`, which is 0 while it is down. A study's title is its place in `cohorts`."""
+    """It runs at `pace`, which is 0 while it is down. A study's title is its place among the arrivals."""
 
-    def __init__(self, world, name, people, cohorts):
-        super().__init__(world, name, people)
-        self.cohorts, self.pace = cohorts, 1.0
+    def __init__(self, world, name, hour):
+        super().__init__(world, name, hour.people[name])
+        self.hour, self.pace = hour, 1.0
+        self.scored = {}
+        """When it began each study's Score, and when it ended."""
         self._scheduler, self._in_hand, self._running = Scheduler(), [], set()
         self._kept, self._sparse_rounds, self._to_prepare_s, self._has_own_steps = set(), {}, {}, set()
 
@@ -130,17 +196,19 @@ class Site(toy.ToySite):
 
     def _preparing_s(self, task, rows):
         """What is left of the work that all of a study's later tasks share."""
-        left_s = self._to_prepare_s.setdefault(task.study, cost_s("compile", rows, self.rows))
+        left_s = self._to_prepare_s.setdefault(task.study, self.hour.cost_s("compile", rows, self.rows))
         is_late = self._sparse_rounds.get(task.study, 0) < SPARSE_ROUNDS
         if is_late and task.step not in ("profile", "sparse") and task.study not in self._has_own_steps:
             self._has_own_steps.add(task.study)
-            left_s += cost_s("own steps", rows, self.rows)
+            left_s += self.hour.cost_s("own steps", rows, self.rows)
         return left_s
 
     async def _do(self, job):
         task = job.task
-        rows = self.cohorts[int(task.title)][self.name]
-        own_s = 0.03 if (task.study, task.request) in self._kept else cost_s(task.step, rows, self.rows)
+        rows = self.hour.arrivals[int(task.title)].rows[self.name]
+        own_s = (
+            0.03 if (task.study, task.request) in self._kept else self.hour.cost_s(task.step, rows, self.rows)
+        )
         left_s = own_s + self._preparing_s(task, rows)
         while left_s > 1e-6 and (job.wanted or (job.prepares and left_s > own_s)):
             job.paused = job.must_pause(self._in_hand, now())
@@ -158,6 +226,7 @@ class Site(toy.ToySite):
         job.state, job.paused = "sending", False
         self._begin()
         if job.wanted:
+            self.scored[task.study] = (job.began_at, now()) if task.final else (0, 0)
             self._kept.add((task.study, task.request))
             self._sparse_rounds[task.study] = self._sparse_rounds.get(task.study, 0) + (task.step == "sparse")
             await self._send(task, toy.summary_of(self.name, task.request, rows), coarse_s(seconds))
@@ -194,6 +263,8 @@ class Waited:
     covered: float
     """The share of the patients in version 1."""
     timeline: str
+    forecasts: list[tuple[float, float]]
+    """Of the seconds left, every so often, each with the seconds that were."""
 
 
 def cohort_of(question, people):
@@ -213,9 +284,12 @@ class Alone:
 
     schedule: Schedule
     rows: dict[str, int]
+    cost_s: Callable[[str, int, int], float]
 
     def down_for_s(self, site, at_s):
-        left_s = sum(cost_s(step, self.rows[site], self.schedule.rows[site]) for step in ("compile", "score"))
+        left_s = sum(
+            self.cost_s(step, self.rows[site], self.schedule.rows[site]) for step in ("compile", "score")
+        )
         time = at_s
         for spell in self.schedule.troubles(site, at_s, math.inf):
             start_s = max(spell.start_s, time)
@@ -228,22 +302,33 @@ class Alone:
         return time + left_s - at_s
 
 
-async def follow(world, schedule, began, number, arrival, rows):
+async def follow(world, schedule, sites, began, number, arrival):
     await asyncio.sleep(began + arrival.at_s - now())
-    analyst, rule = toy.Analyst(world, f"analyst-{arrival.analyst}"), arrival.coverage
+    analyst, rule, rows = toy.Analyst(world, f"analyst-{arrival.analyst}"), arrival.coverage, arrival.rows
     study = await analyst.submit(
         str(number), seed=number, title=str(number), **({"coverage": rule} if rule else {})
     )
-    found = await analyst.call(lambda c: c.studies.wait(study, None, 0, 0))
+    found, forecasts = await analyst.call(lambda c: c.studies.wait(study, None, 0, 0)), []
     while found.latest.state == "pending" and now() < END_S:
-        found = await analyst.call(lambda c: c.studies.wait(study, None, 30, 0), 40)
+        if (progress := (await analyst.status(study)).progress) and progress.left_s is not None:
+            forecasts.append((progress.left_s, now()))
+        found = await analyst.call(lambda c: c.studies.wait(study, None, 5, 0), 40)
     waited_s = now() - began - arrival.at_s
     assert found.latest.state in ("published", "pending"), found.latest.reason
     outcome = Outcome(number, 0, study, arrival.at_s, rule, [])
     cohorts = {site: (size, 0) for site, size in rows.items()}
-    forced, floor = (forced_s(each, outcome, cohorts) for each in (schedule, Alone(schedule, rows)))
+    forced, floor = (
+        forced_s(each, outcome, cohorts) for each in (schedule, Alone(schedule, rows, sites[0].hour.cost_s))
+    )
     stages = records.stages_of(await analyst.call(lambda c: c.components.ledger_cache.sync()), study)
     firsts = {each.round.step: each.age_s for each in reversed(stages) if each.round}
+    last, at_s = max(sites, key=lambda site: site.scored.get(study, (0, 0))[1]), began + arrival.at_s
+    spells = schedule.troubles(last.name, arrival.at_s, arrival.at_s + waited_s)
+    timeline = [f"{step} {age_s:.0f}" for step, age_s in reversed(firsts.items())]
+    timeline.append("{} from {:.0f} to {:.0f}".format(last.name, *np.array(last.scored[study]) - at_s))
+    timeline += [
+        f"pace {s.pace:.1f} {s.start_s - arrival.at_s:.0f} to {s.end_s - arrival.at_s:.0f}" for s in spells
+    ]
     return Waited(
         schedule.seed,
         arrival.at_s,
@@ -253,65 +338,69 @@ async def follow(world, schedule, began, number, arrival, rows):
         floor - forced,
         len({each.planned_after for each in stages}),
         1 - sum(rows[site] for site in found.latest.absent) / sum(rows.values()),
-        ", ".join(f"{step} {age_s:.0f}" for step, age_s in reversed(firsts.items())),
+        ", ".join(timeline),
+        [(left_s, at_s + waited_s - then) for left_s, then in forecasts],
     )
 
 
-async def hour(waits, seed, misfit, world):
-    people = {site.name: site.patients for site in network(1, SITES, 0).sites}
-    arrivals = [each for each in traffic.week(STUDIES, STUDIES, seed) if each.kind == "study"]
-    cohorts = [cohort_of(each.question, people) for each in arrivals]
-    schedule = Schedule(people, OFFLINE, SLOW, seed)
+async def live(waits, hour, seed, misfit, world):
+    people, schedule = hour.people, Schedule(hour.people, OFFLINE, SLOW, seed)
 
     def bounding(_, question, sites, participants, *rest):
-        rows = cohorts[question.seed]
+        rows = hour.arrivals[question.seed].rows
         return lambda: {
             s: replace(participants[s], rows=int(1.02 * rows[s]), table_rows=people[s]) for s in sites
         }
 
-    toy.install(world, compute=partial(Compute, misfit=misfit))
+    toy.install(world, compute=partial(Compute, steps=hour.steps, misfit=misfit))
     world.boot_all()
     await world.all_serving(10)
-    sites = [Site(world, name, size, cohorts) for name, size in people.items()]
+    sites = [Site(world, name, hour) for name in people]
     for site in sites:
         await site.register()
         site.start()
     troubles = [asyncio.create_task(site.suffer(schedule.spells[site.name], now() + 10)) for site in sites]
     await asyncio.sleep(10)
     with mock.patch.object(Roster, "bounding", bounding):
-        studies = enumerate(zip(arrivals, cohorts, strict=True))
-        waits += await asyncio.gather(*(follow(world, schedule, now(), at, *each) for at, each in studies))
+        studies = enumerate(hour.arrivals)
+        waits += await asyncio.gather(*(follow(world, schedule, sites, now(), *each) for each in studies))
     for task in troubles:
         task.cancel()
 
 
-def run(misfit: float, seed: int) -> list[Waited]:
+def run(hour_of: Callable[[int], Hour], misfit: float, seed: int) -> list[Waited]:
     logging.disable()
     with mock.patch("gc.disable"):  # an hour's garbage does not fit
-        simulate(partial(hour, waits := [], seed, misfit), seed, sizes=(1,))
+        simulate(partial(live, waits := [], hour_of(seed), seed, misfit), seed, sizes=(1,))
     return waits
 
 
-def report(name: str, waits: list[Waited]) -> None:
+def report(name: str, waits: list[Waited], goal_s: float) -> None:
     beyond = [each.beyond_s for each in waits]
+    forecast, left = np.array([pair for each in waits for pair in each.forecasts]).T
+    is_near = (forecast < 2 * left + 2) & (left < 2 * forecast + 2)
     print(
         f"{name}: beyond the rule {spread(beyond, 's')}, mean {np.mean(beyond):.0f} s;",
         f"floor p95 {np.quantile([each.floor_s for each in waits], 0.95, method='higher'):.0f} s;",
-        f"over 150 s {sum(s > 150 for s in beyond)}; planned again {sum(each.plans > 1 for each in waits)};",
-        f"version 1 covers {np.mean([each.covered for each in waits]):.1%}",
+        f"over {goal_s} s {sum(s > goal_s for s in beyond)};",
+        f"planned again {sum(each.plans > 1 for each in waits)};",
+        f"version 1 covers {np.mean([each.covered for each in waits]):.1%};",
+        f"forecasts within a factor of two {is_near.mean():.0%},",
+        f"median ratio {np.median(forecast / left):.2f}",
         flush=True,
     )
 
 
 @click.command(help=__doc__)
 @click.argument("seeds", type=int, nargs=-1, required=True)
+@click.option("--flat", "is_flat", is_flag=True, help="An hour of 200 studies of 12M rows.")
 @click.option("--misfit", default=0.5, help="Release 0.6.0 planned again from 0.05.")
 @click.option("--over", default=math.inf, help="List the studies that waited so long beyond their rule.")
-def main(seeds: tuple[int, ...], misfit: float, over: float) -> None:
-    everyone = []
+def main(seeds: tuple[int, ...], is_flat: bool, misfit: float, over: float) -> None:
+    everyone, (hour_of, goal_s) = [], (flat_hour, 60) if is_flat else (omop_hour, 150)
     with ProcessPoolExecutor(min(len(seeds), len(os.sched_getaffinity(0)))) as pool:
-        for seed, waits in zip(seeds, pool.map(partial(run, misfit), seeds), strict=True):
-            report(f"seed {seed}", waits)
+        for seed, waits in zip(seeds, pool.map(partial(run, hour_of, misfit), seeds), strict=True):
+            report(f"seed {seed}", waits, goal_s)
             for each in waits:
                 if each.beyond_s > over:
                     rule, wait = each.rule or "every site", f"{each.forced_s:.0f} + {each.beyond_s:.0f} s"
@@ -319,7 +408,7 @@ def main(seeds: tuple[int, ...], misfit: float, over: float) -> None:
                         f"  at {each.at_s:.0f} s, {rule}, {wait} (floor {each.floor_s:.0f}): {each.timeline}"
                     )
             everyone += waits
-    report("all", everyone)
+    report("all", everyone, goal_s)
 
 
 if __name__ == "__main__":

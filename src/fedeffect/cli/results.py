@@ -14,7 +14,7 @@ from rich.text import Text
 
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.terminal import Cell, laid_out, note, show, table, text
-from fedeffect.console import power, wording
+from fedeffect.console import power, waits, wording
 from fedeffect.console.exhibits import TextTable, table_of
 from fedeffect.console.guesses import guesses_table
 from fedeffect.console.wording import count, plural
@@ -87,14 +87,11 @@ def _unpublished(result: Shown) -> Iterator[RenderableType]:
     if status.reason:
         yield status.reason
     if status.state == "pending" and (progress := status.progress):
-        answers = f": {progress.answered:,} of {progress.asked:,} sites have answered" * bool(progress.asked)
-        yield f"{wording.step_name(progress.step)}{answers}."
-        if progress.stuck:
-            yield f"It is stuck, and is being tried again. {progress.stuck}"
-        if progress.shortfall:
-            yield f"It will fail unless a site that has yet to answer changes this. {progress.shortfall}"
-    if status.state == "pending" and status.waiting_for:
-        yield f"Waiting for {some_of(wording.awaited(status), 20)}."
+        answers = f": {progress.answered:,} of {progress.asked:,} sites have answered" * bool(progress.round)
+        yield f"{wording.step_name(progress.step)}{answers}. It is {waits.overall(progress)}."
+        yield from waits.holds(progress)
+        if status.waiting_for and progress.round:
+            yield f"Waiting for {some_of(waits.awaited(status), 20)}."
 
 
 def _counts(counts: Sequence[SiteCount]) -> Table:

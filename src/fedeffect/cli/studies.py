@@ -2,6 +2,7 @@
 
 import secrets
 import sys
+from collections.abc import Sequence
 from itertools import islice
 from pathlib import Path
 from typing import get_args
@@ -12,13 +13,14 @@ from fedeffect.cli import options
 from fedeffect.cli.exits import FAILED
 from fedeffect.cli.results import finish, state_cell
 from fedeffect.cli.series import finish_series, holds_series, names_series
-from fedeffect.cli.terminal import note, show, table, text
+from fedeffect.cli.terminal import Cell, note, show, table, text
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.series_table import names_a_table
-from fedeffect.console import wording
-from fedeffect.console.wording import count
+from fedeffect.console import waits, wording
+from fedeffect.console.wording import count, duration
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import State
+from fedeffect.wire.network_api import SiteHealth
 
 MOST_PENDING = 10  # the oldest pending studies that `status` lists
 
@@ -103,7 +105,7 @@ def list_studies(home: Path, state: State | None, owner: str | None, limit: int,
     if as_json:
         return options.print_json(studies)
     rows = (
-        (s.study, state_cell(s.state), wording.moment(s.submitted), s.owner, s.title, wording.standing(s))
+        (s.study, state_cell(s.state), wording.moment(s.submitted), s.owner, s.title, waits.standing(s))
         for s in studies
     )
     return show(table(["<Study", "<State", "Submitted", "Owner", "Title", "Note"], rows))
@@ -207,24 +209,24 @@ def concepts(words: tuple[str, ...], home: Path, as_json: bool) -> None:
 
 @click.command()
 @options.home
+@click.option("--history", is_flag=True, help="Chart each site's last hour, and list the studies it delays.")
 @options.as_json
-def status(home: Path, as_json: bool) -> None:
+def status(home: Path, history: bool, as_json: bool) -> None:
     """Show the health of the coordinators and the sites. Exits with 3 unless a majority answers."""
     with Client(home) as client:
         health, sites = client.health(), client.sites()
         oldest = [*client.studies(state="pending")][: -MOST_PENDING - 1 : -1]
     if as_json:
         return options.print_json({"health": health, "sites": sites, "oldest_pending": oldest})
-    waits = [
-        (s.study, s.owner, str(s.progress.round or "") if s.progress else "", wording.standing(s))
+    if history:
+        return _hours(sorted(sites, key=waits.concern))
+    pending = [
+        (s.study, s.owner, duration(s.progress.waited_s if s.progress else None), waits.standing(s))
         for s in oldest
     ]
-    rows = (
-        (s.site, state_cell(s.state), count(s.rows), s.extract_date or "", wording.workload(s))
-        for s in sorted(sites, key=lambda site: site.state != "online")
-    )
+    rows = map(_site_row, sorted(sites, key=waits.concern))
     return show(
-        table(["Site", "State", ">Rows", "Extracted", "Note"], rows),
+        table(["Site", "State", ">Rows", "Extracted", ">Pace", ">Backlog", "Note"], rows),
         f"\n{health.sites_online:,} of {len(sites):,} sites are online, and {len(health.reachable)} of "
         f"{health.replicas} coordinators. Pending studies: {health.pending_studies:,}.",
         *(text(f"Coordinator {name} is sick: {why}.", "bold red") for name, why in health.sick.items()),
@@ -234,5 +236,31 @@ def status(home: Path, as_json: bool) -> None:
             for name in health.joining
         ),
         *(f"Coordinator {name} is leaving, but still has its vote." for name in health.leaving),
-        *[table(["Oldest pending", "Analyst", ">Round", "Now"], waits)] * bool(waits),
+        *[table(["Oldest pending", "Analyst", ">Waited", "Now"], pending)] * bool(pending),
+    )
+
+
+def _site_row(site: SiteHealth) -> list[Cell]:
+    note = "; ".join(filter(None, (wording.workload(site), waits.delaying(site))))
+    size = count(site.rows), site.extract_date or ""
+    return [site.site, state_cell(site.state), *size, waits.pace(site), count(site.backlog), note]
+
+
+def _hours(sites: Sequence[SiteHealth]) -> None:
+    rows = (
+        [
+            site.site,
+            waits.blocks(site.history.pace, 4),
+            f"{max(filter(None, site.history.pace), default=0):.1f}",
+            waits.blocks(site.history.backlog, 10),
+            count(max(site.history.backlog, default=0)),
+            "".join("x" if each else "·" for each in site.history.offline),
+        ]
+        for site in sites
+    )
+    delayed = [[site.site, ", ".join(site.delays)] for site in sites if site.delays]
+    show(
+        table(["Site", "Pace", ">Most", "Backlog", ">Most", "Offline"], rows),
+        "\nEach mark is two minutes, and the last is now.",
+        *[table(["Site", "The oldest studies that it delays"], delayed)] * bool(delayed),
     )

@@ -16,7 +16,7 @@ from markupsafe import Markup
 from msgspec.structs import replace
 
 from fedeffect.combining.estimate.types import Estimate
-from fedeffect.console import exhibits, power, screens, wording
+from fedeffect.console import exhibits, power, screens, waits, wording
 from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.paper import contents, patients
@@ -25,6 +25,7 @@ from fedeffect.console.paper.methods import References, methods
 from fedeffect.console.paper.protocol import protocol
 from fedeffect.console.pseudonyms import Pseudonyms, chooses_sites, without_labels_of_sites
 from fedeffect.study.model import Study
+from fedeffect.study.spelling import some_of
 from fedeffect.wire import api, network_api, study_api
 from fedeffect.wire.shown import Shown
 
@@ -63,6 +64,8 @@ _templates = jinja2.Environment(
 )
 _templates.globals.update(
     w=wording,
+    waits=waits,
+    some_of=some_of,
     colours=exhibits.COLOURS,
     exhibits=exhibits,
     protocol=protocol,
@@ -86,7 +89,8 @@ def queue_page(
 
 
 def sites_page(sites: network_api.Sites, health: network_api.Health) -> str:
-    ordered = sorted(sites.sites, key=lambda site: (site.state != "offline", site.site))
+    members = sorted(sites.sites, key=waits.concern, reverse=True)
+    ordered = sorted(members, key=lambda site: site.state == "withdrawn")
     return render("sites", sites=ordered, health=health)
 
 

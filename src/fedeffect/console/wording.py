@@ -5,13 +5,11 @@ import re
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
-from fedeffect.study.spelling import some_of
 from fedeffect.wire.api import PROTOCOL
 
 if TYPE_CHECKING:
     from fedeffect.study.model import Coverage
     from fedeffect.wire.network_api import SiteHealth
-    from fedeffect.wire.study_api import Status
 
 NOTHING = "\N{EN DASH}"
 CONTRIBUTED = ("included", "discordant")
@@ -257,39 +255,6 @@ def without_field_names(warning: str) -> str:
         head, lead, paths = warning.partition(before_paths)
         warning = head + lead + _PATH.sub(lambda found: part(found[0]), paths)
     return warning
-
-
-_DELAYS = {
-    "stuck": "stuck on a fault",
-    "offline": "offline",
-    "held": "holding it for approval",
-    "outdated": "in need of upgrading",
-    "withdrawn": "withdrawn",
-    "queued": "busy with other studies",
-    "computing": "computing",
-    "sending": "sending its answer",
-}
-
-
-def awaited(status: "Status") -> list[str]:
-    """The sites that a study waits for, each with the cause. Those that need a person come first."""
-    delays = status.progress.delays if status.progress else {}
-    known = [f"{site} ({words})" for why, words in _DELAYS.items() for site in delays if delays[site] == why]
-    return [*known, *(site for site in status.waiting_for if site not in delays)]
-
-
-def standing(status: "Status") -> str:
-    """What a list of studies says beside a study's state."""
-    if status.state == "pending":
-        step = step_name(status.progress.step if status.progress else "queued")
-        if status.progress and status.progress.stuck:
-            return f"{step}; stuck at {status.progress.stuck}"
-        return step + (f"; waiting for {some_of(awaited(status), 3)}" if status.waiting_for else "")
-    if status.state != "published":
-        return status.reason or ""
-    if status.dry_run:
-        return "Dry run"
-    return f"Version {status.versions}" + ("" if status.closed else "; late sites may add another")
 
 
 def workload(site: "SiteHealth") -> str:

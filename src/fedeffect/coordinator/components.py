@@ -8,6 +8,7 @@ from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.cluster.seats import Seats
 from fedeffect.coordinator.cluster.segments import Segments
 from fedeffect.coordinator.compute.interface import Compute
+from fedeffect.coordinator.scheduling.forecast import Forecaster
 from fedeffect.coordinator.scheduling.stages import Stages
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state.answer_store import AnswerStore
@@ -33,4 +34,5 @@ class Components:
     stages: Stages
     compute: Compute
     calendar: Callable[[], float]
+    forecaster: Forecaster = field(default_factory=Forecaster)
     site_throttle: Throttle = field(default_factory=lambda: Throttle(SITES_A_PASS))

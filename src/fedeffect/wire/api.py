@@ -8,6 +8,7 @@ from msgspec import Meta
 State = Literal["pending", "published", "failed", "cancelled"]
 MemberState = Literal[State, "unsubmitted"]
 Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "outdated", "withdrawn"]
+HeldFor = Literal["review", "budget", "coordinators"]
 Trouble = Literal["table", "not_refreshed", "disk_full", "disk", "policy", "machine", "unconfirmed"]
 
 PROTOCOL = 7

@@ -39,11 +39,27 @@ class Concepts(Wire, frozen=True):
     concepts: tuple[Concept, ...]
 
 
+HISTORY_STEPS, HISTORY_STEP_S = 30, 120
+
+
+class History(Wire, frozen=True):
+    """A site's last hour, or as much as this coordinator has seen, in steps of two minutes with the latest
+    last. Each step has its pace, its largest backlog, and whether it was offline at any time."""
+
+    pace: tuple[float | None, ...] = ()
+    backlog: tuple[int, ...] = ()
+    offline: tuple[bool, ...] = ()
+
+
 class SiteHealth(Wire, frozen=True):
     """A site's state. `silent_s` and `protocol` are null if no running coordinator has heard from it.
 
     A `stuck` site is heard, but cannot do some or all of its work, for the `reason` given. `expires` is the
     Unix time at which its certificate ends, once that is overdue for renewal.
+
+    `pace` is its computing time of late, over that of the other sites for so many patients: 1 is usual, and 3
+    is three times as slow. `backlog` counts the pending studies that await its answer to a round. It is
+    `delaying` so many of them, of which `delays` has the ids of the oldest `MAX_DELAYS`.
     """
 
     site: str
@@ -57,6 +73,11 @@ class SiteHealth(Wire, frozen=True):
     protocol: int | None = None
     reason: str | None = None
     expires: int | None = None
+    pace: float | None = None
+    backlog: int = 0
+    delaying: int = 0
+    delays: tuple[str, ...] = ()
+    history: History = History()
 
 
 class Sites(Wire, frozen=True):

@@ -15,6 +15,7 @@ from fedeffect.wire.api import (
     MAX_PENDING_STUDIES,
     MAX_TASKS,
     Count,
+    HeldFor,
     Name,
     Seconds,
     Sentence,
@@ -89,12 +90,15 @@ class Activity(Wire, frozen=True):
     It is `sending` once its answer is computed, and `stuck` while a fault at the site keeps it from that.
     It is `lacking` if this machine has not the version of the table that the study began on.
     `computed_s` is given while it is `computing`, and leaves out any time in a queue or paused.
+    It is `held_for` the `review` that its hospital gives every study, by the privacy `budget`, or until the
+    hospital accepts the `coordinators`.
     """
 
     study: Name
     round: Count
     state: Doing
     computed_s: Seconds = 0.0
+    held_for: HeldFor | None = None
 
 
 class Poll(Wire, frozen=True):

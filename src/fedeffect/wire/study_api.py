@@ -6,7 +6,7 @@ import msgspec
 
 from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.study.pair import Pair
-from fedeffect.wire.api import Delay, MemberState, Name, State, Wire
+from fedeffect.wire.api import Delay, HeldFor, MemberState, Name, State, Wire
 
 
 class Submission(Wire, frozen=True, forbid_unknown_fields=True):
@@ -17,12 +17,22 @@ class Submission(Wire, frozen=True, forbid_unknown_fields=True):
     dry_run: bool = False
 
 
+Hold = Literal["queue", "profiles", "absent_sites", "slow_sites", "wait_s"]
+
+
 class Progress(Wire, frozen=True):
     """Where a pending study is. `step` is "queued" until its first round opens.
 
     `delays` says why each site has not answered the round, for the largest `MAX_DELAYS` that have not.
     `stuck` gives the cause if coordinators keep failing to move it on. They go on trying.
     `shortfall` says why the answers so far give no estimate. It fails unless a silent site changes that.
+
+    `done` is the share of the work of its `plan` that is done, from 0 to 1. `left_s` is a rough forecast of
+    the seconds until it publishes, or null if there is none. `hold` is what keeps it from its usual pace: the
+    `queue`, most sites' `profiles` being still unsent, `absent_sites` or `slow_sites` that it needs, or its
+    rule's `wait_s`. `held_by` names up to `MAX_DELAYS` of those sites, each with what it is doing.
+    `held_for` says why each site that is `held` in `delays` holds it: for the `review` that its hospital
+    gives every study, by the privacy `budget`, or until the hospital accepts the `coordinators`.
     """
 
     step: str
@@ -32,6 +42,13 @@ class Progress(Wire, frozen=True):
     delays: dict[str, Delay] = msgspec.field(default_factory=dict)
     stuck: str | None = None
     shortfall: str | None = None
+    done: float = 0.0
+    plan: int = 1
+    waited_s: float = 0.0
+    left_s: float | None = None
+    hold: Hold | None = None
+    held_for: dict[str, HeldFor] = msgspec.field(default_factory=dict)
+    held_by: dict[str, Delay] = msgspec.field(default_factory=dict)
 
 
 class SiteCount(Wire, frozen=True):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator import waiting
 from fedeffect.coordinator.cluster.link_gauge import FEWEST_SITES, LinkGauge
-from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, PROTOCOL, Trouble
+from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, PROTOCOL, HeldFor, Trouble
 from fedeffect.wire.site_api import Poll
 
 POLLS_A_SECOND = 300
@@ -59,6 +59,7 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stands_by: bool = False
     kept_s: float = 0.0
     """How much of the gap before its poll was the site's own doing."""
+    held_for: dict[str, HeldFor] = {}
     beside: tuple[tuple[float, "Workload"], ...] = ()
     """Only between coordinators: the sightings of the site's other machines."""
 
@@ -174,10 +175,11 @@ class Presence:
         for activity in poll.activity:
             tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
         held, sending, stuck = (tuple(tasks[state]) for state in ("held", "sending", "stuck"))
+        held_for = {task_name(a.study, a.round): a.held_for for a in poll.activity if a.held_for}
         queued = len(tasks["queued"])
         told = tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble, poll.node
         self._elsewhere.discard(site)
-        self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, kept_s))
+        self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, kept_s, held_for))
 
     def _hear(self, site: str, at: float, workload: Workload) -> None:
         others = (each for each in self._machines(site) if each[1].machine != workload.machine)

@@ -8,12 +8,21 @@ so it keeps no other out. It can end without a place, but queues for one again b
 from collections import Counter, deque
 from collections.abc import Iterable
 
+from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.coordinator.state.roster import Roster
+
 USUAL_PLACES, FEWEST_PLACES, TASKS_AT_ONCE = 12, 2, 3000
 """Studies that share full links all finish last, so a large network runs fewer (journal/overload.md)."""
 
 
 def places_among(sites: int) -> int:
     return max(min(TASKS_AT_ONCE // max(sites, 1), USUAL_PLACES), FEWEST_PLACES)
+
+
+def can_begin(active: ActiveStudy, roster: Roster) -> bool:
+    """Most of its sites must have standing profiles, or a few would set the units for all."""
+    unprofiled = len(active.participants.keys() & roster.unprofiled)
+    return active.submitted.dry_run or 2 * unprofiled < len(active.participants)
 
 
 def admit(queued: Iterable[tuple[str, str]], running: Iterable[str], places: int) -> list[str]:

@@ -62,6 +62,9 @@ class Driver:
         self._nudge.wake()
 
     def moved(self, study: str, before: OpenStudy | None, after: OpenStudy | None) -> None:
+        line, active = self._ledger_cache.lines.get(study), after if isinstance(after, ActiveStudy) else None
+        has_published = line is not None and line.state == "published"
+        self._components.forecaster.moved(study, active, has_published=has_published, now=now())
         self._scheduler.moved(study, before, after, now())
         self._nudge.wake()
 
@@ -117,6 +120,7 @@ class Driver:
                 self._health.got_through(study)
         self._bounder.drop()
         components.presence.take_account(components.gossip.name, components.presence.account(time), time)
+        components.forecaster.loads.sample(self._ledger_cache.roster.sites, components.presence, time)
         self._resting_until = {study: until for study, until in self._resting_until.items() if until > time}
         for study, move in self._scheduler.look(time, components.calendar()):
             if move and move.kind != "bound":

@@ -134,7 +134,7 @@ class Scheduler:
                 queued.append(active)
             elif not (active.is_queued and self._studies.is_current(active)):
                 running += [active.submitted.owner] * active.has_place
-            elif self._can_begin(active):
+            elif admission.can_begin(active, roster):
                 queued.append(active)
         queued.sort(key=lambda active: (not active.submitted.dry_run, active.submitted.place))
         line = ((active.id, active.submitted.owner) for active in queued)
@@ -146,11 +146,6 @@ class Scheduler:
             active.has_requeued |= active.wants_place
             active.has_place, active.wants_place = True, False
             self._agenda.add(study, now)
-
-    def _can_begin(self, active: ActiveStudy) -> bool:
-        """Most of its sites must have standing profiles, or a few would set the units for all."""
-        unprofiled = len(active.participants.keys() & self._studies.roster.unprofiled)
-        return active.submitted.dry_run or 2 * unprofiled < len(active.participants)
 
     # A study with an open round.
 
@@ -170,6 +165,8 @@ class Scheduler:
             if not self._expects_more(active, now):
                 move = self._at_end_of_round(active, now)
                 active.is_blocked = move is None and not active.wants_place
+            if active.is_blocked or active.wants_place:
+                active.blocked_at = min(active.blocked_at, now)
             if active.is_blocked and active.has_place:
                 active.has_place = False
                 self._must_admit = True

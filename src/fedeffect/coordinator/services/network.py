@@ -58,10 +58,10 @@ class NetworkService:
 
     async def sites(self) -> network_api.Sites:
         dates = self._certificate_dates(await self._ledger_cache.sync())
-        today = self._components.calendar()
+        today, delayed = self._components.calendar(), self._components.forecaster.loads.delayed(now())
 
         def described(site: str) -> network_api.SiteHealth:
-            health = self._site_health(site)
+            health = self._site_health(site, delayed.get(site, []))
             if health.state == "withdrawn" or site not in dates:
                 return health
             if not dates[site]:
@@ -156,9 +156,10 @@ class NetworkService:
             return "offline"
         return "stuck" if self._components.presence.workload(site).trouble else "online"
 
-    def _site_health(self, site: str) -> network_api.SiteHealth:
+    def _site_health(self, site: str, delayed: list[str]) -> network_api.SiteHealth:
         presence, member = self._components.presence, self._ledger_cache.roster.sites[site]
         workload, silent_s = presence.workload(site), presence.silent_s(site, now())
+        loads = self._components.forecaster.loads
         return network_api.SiteHealth(
             site=site,
             state=(state := self._state(site)),
@@ -170,4 +171,9 @@ class NetworkService:
             held=len(workload.held),
             protocol=workload.protocol,
             reason=TROUBLES[workload.trouble] if state == "stuck" else None,
+            pace=loads.pace(site),
+            backlog=max(loads.backlogs[site], len(delayed)),
+            delaying=len(delayed),
+            delays=tuple(delayed[: api.MAX_DELAYS]),
+            history=loads.history(site),
         )

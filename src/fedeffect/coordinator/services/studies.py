@@ -13,7 +13,7 @@ from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.rounds import EVERY_SITE
 from fedeffect.coordinator.services import listing
-from fedeffect.coordinator.services.delays import awaited, delays
+from fedeffect.coordinator.services.delays import awaited, progress
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.dictionary import latest_edition
 from fedeffect.coordinator.services.room import ANY_SITE, check_room
@@ -173,7 +173,7 @@ class StudyService:
 
     def status(self, found: StudyLookup) -> study_api.Status:
         stage, submitted = found.latest, found.submitted
-        waiting_for, progress = self._progress(found) if stage.state == "pending" else ((), None)
+        waiting_for, standing = self._progress(found) if stage.state == "pending" else ((), None)
         return study_api.Status(
             study=found.id,
             state=stage.state,
@@ -183,7 +183,7 @@ class StudyService:
             dry_run=submitted.dry_run,
             waiting_for=waiting_for,
             reason=stage.reason,
-            progress=progress,
+            progress=standing,
             versions=stage.version,
             closed=stage.closed,
             missed_planning=found.shown.missed_planning,
@@ -206,25 +206,11 @@ class StudyService:
     def _progress(self, found: StudyLookup) -> tuple[tuple[str, ...], study_api.Progress]:
         active = self._ledger_cache.active.get(found.id)
         stuck = self._components.gossip.health_monitor.why_stuck(found.id)
-        if active is None or active.stage.round is None:
-            sites = (
-                active.participants
-                if active
-                else self._ledger_cache.roster.participants(_definition(found).question())
-            )
+        if active is None:
+            sites = self._ledger_cache.roster.participants(_definition(found).question())
             staying = sorted(sites.keys() - self._ledger_cache.roster.withdrawn)
             return tuple(staying), study_api.Progress(step="queued", asked=len(sites), stuck=stuck)
-        round, answered = active.stage.round, len(active.answers)
-        progress = study_api.Progress(
-            step=round.step,
-            round=round.number,
-            answered=answered,
-            asked=answered + len(active.silent),
-            delays=delays(self._components, active),
-            stuck=stuck,
-            shortfall=active.shortfall,
-        )
-        return tuple(sorted(awaited(self._components, active))), progress
+        return tuple(sorted(awaited(self._components, active))), progress(self._components, active, stuck)
 
     async def check(self, owner: str, study: Study) -> Dictionary:
         """Raises StudyError or Denied unless the network can take it. Returns the entries that it keeps."""

@@ -33,6 +33,15 @@ class Basis(NamedTuple):
         return self == other._replace(changes=self.changes)
 
 
+class Timing(NamedTuple):
+    """The seconds of a plan's rounds, but for those in which it only waited."""
+
+    profile_s: float = 0.0
+    planning_s: float = 0.0
+    score_s: float = 0.0
+    planning_rounds: float = 0
+
+
 class ActiveStudy:
     def __init__(
         self,
@@ -77,6 +86,11 @@ class ActiveStudy:
         """When the answers to its Score round were first seen to meet its rule."""
         self.is_blocked = False
         """It waits for no site that is working on it at a fair pace."""
+        self.blocked_at = math.inf
+        """When it first was, in this round."""
+        self._earlier = Timing()
+        self.is_timed_whole = step in ("", "profile")
+        """Whether this coordinator has seen its plan from the first round."""
         self.is_late = self.published or self.revises is not None
         self.has_place = not self.is_late
         self.wants_place = False
@@ -109,9 +123,22 @@ class ActiveStudy:
             self.stage.planned_after != before.stage.planned_after
         ):  # a new plan is for the very sites that lagged
             return
+        self._earlier, self.is_timed_whole = before.timing(self.seen), before.is_timed_whole
         if self.key != before.key:
             before.stragglers.next_round(self.stragglers.pace)
         self.stragglers = before.stragglers
+
+    def timing(self, now: float) -> Timing:
+        """So far, with the open round."""
+        if (round := self.stage.round) is None:
+            return self._earlier
+        profile_s, planning_s, score_s, planning_rounds = self._earlier
+        seconds = min(now, self.blocked_at) - self.seen
+        if round.counts_cohorts:
+            return self._earlier._replace(
+                profile_s=profile_s + seconds * (not round.final), score_s=score_s + seconds * round.final
+            )
+        return Timing(profile_s, planning_s + seconds, score_s, planning_rounds + 1)
 
     def holding(self, stage: Stage) -> Stage:
         """What is written for a next stage that is pending."""

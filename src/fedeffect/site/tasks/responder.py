@@ -70,6 +70,7 @@ from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
 from fedeffect.support.faults import is_inherent
 from fedeffect.wire import site_api
+from fedeffect.wire.api import HeldFor
 from fedeffect.wire.decisions import REJECTED
 
 _OUTBOX_SHARE = 10  # the outbox gets a tenth of `disk_mb`, by judgement
@@ -82,6 +83,9 @@ _REGISTRATION = "registration"  # stands for a study's id
 
 class Held(Exception):
     """The study waits for the hospital's approval."""
+
+    def __init__(self, cause: HeldFor) -> None:
+        self.cause = cause
 
 
 class _Rejected(Exception):
@@ -363,9 +367,11 @@ class Responder:
         *,
         over_budget: bool = True,
     ) -> None:
+        """A hospital that reviews every study gives `since`. Analysts are not told what its budget found."""
+        held = Held("review" if since else "budget")
         since = since or datetime.now(UTC)
         if (decision := self.approvals.ask(task, question, since, over_budget=over_budget)) != "approved":
-            raise _Rejected if decision else Held
+            raise _Rejected if decision else held
 
     def _answer_or_refusal(
         self,

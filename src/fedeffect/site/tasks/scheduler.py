@@ -24,7 +24,7 @@ from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from fedeffect.site.tasks.stopwatch import Stopwatch
-from fedeffect.wire.api import MAX_TASKS, Trouble
+from fedeffect.wire.api import MAX_TASKS, HeldFor, Trouble
 from fedeffect.wire.committee import circumstances
 from fedeffect.wire.site_api import Activity, Doing, Task
 
@@ -67,6 +67,7 @@ class Job:
     trouble: Trouble | None = None
     """Set from its second fault in a row until a try gets through."""
     has_faulted: bool = False
+    held_for: HeldFor | None = None
     not_before: float = 0.0
     alone: bool = False
     """It ran short of memory beside another task."""
@@ -314,6 +315,7 @@ class Scheduler:
                 round=job.task.round,
                 state=job.told_state,
                 computed_s=job.stopwatch.told_s(now) if job.is_computing else 0.0,
+                held_for=job.held_for if job.told_state == "held" else None,
             )
             for job in (*self.jobs.values(), *closed)
             if job.state != "answered"

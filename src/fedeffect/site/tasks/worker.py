@@ -154,14 +154,14 @@ class Worker:
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
-        except Held:
+        except Held as held:
             self.scheduler.got_through(job)
-            job.state = "held"
+            job.state, job.held_for = "held", held.cause
             self.waiting_to_seal.discard(job.task.study)
             self.events.log("held", **names, analyst=job.task.owner)
         except _WaitsToSeal:
             self.scheduler.got_through(job)
-            job.state = "waits_to_seal"
+            job.state, job.held_for = "waits_to_seal", "coordinators"
             await self.note_waits_to_seal()
             self.events.log("waits_to_seal", **names, cause=self._objection)
         except PinLost:
