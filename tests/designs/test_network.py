@@ -42,6 +42,27 @@ def test_a_measure_is_estimated_and_audited(clinics, tmp_path):
     assert result["effect"]["estimate"] == pytest.approx(pooled, abs=2 * error)
 
 
+def test_matched_patients_and_variants_pass_the_budget_and_are_audited(clinics, tmp_path):
+    network, _ = clinics
+    pairs = audited(network, measures.ADMITTED | {"matching": {"ratio": 1}}, tmp_path)
+    assert pairs["arms"]["treated"]["rows"] == pytest.approx(pairs["arms"]["control"]["rows"], abs=25)
+    assert pairs["attrition"][-2]["step"] == "unmatched"
+    assert audited(network, measures.ADMITTED | {"matching": {"strata": 5}}, tmp_path)["rows"] > pairs["rows"]
+
+
+def test_matching_is_chosen_in_the_console(clinics):
+    network, _ = clinics
+    with console(network.home) as address, browser() as page:
+        upload(page, address, **{"study.toml": tomli_w.dumps(measures.VALUES).encode()})
+        page.get_by_text("Other designs").click()
+        page.get_by_label("Match or stratify on the propensity score").check()
+        page.get_by_label("Most controls for each treated patient").fill("2")
+        press(page, "Submit now")
+        page.get_by_text("Download the report").wait_for()
+        report = download(page, "Download the report").read_text()
+        assert "to up to 2 controls" in report and "before and after matching" in report
+
+
 def test_a_measure_is_defined_in_the_console(clinics):
     network, _ = clinics
     with console(network.home) as address, browser() as page:

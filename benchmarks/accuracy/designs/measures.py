@@ -7,7 +7,7 @@ from scipy.special import expit
 from benchmarks.accuracy.designs import reference, tables
 
 SIZES = (4000, 2500, 1200, 300)
-_LAST_DAY, _ON_VALUE = 270, -0.4
+_LAST_DAY, ON_VALUE = 270, -0.4
 _CONCEPTS = {"target": [tables.TARGET], "comparator": [tables.COMPARATOR], "hba1c_test": [tables.TEST]}
 _VALUE = {"concepts": "hba1c_test", "take": "latest", "unit": tables.UNIT}
 VALUES = {
@@ -29,7 +29,7 @@ PROXIES = VALUES | {
     "lookbacks": {"earlier": _VALUE, "lactate": _VALUE | {"concepts": "lactate_test"}},
     "proxies": {"treatment": ["lactate"], "outcome": ["earlier"]},
 }
-_ADJUSTED = ["age", *map(str, tables.CODES)]
+ADJUSTED = ["age", *map(str, tables.CODES)]
 
 
 def hospital(draw, size, hidden_sway=0.0):
@@ -39,7 +39,7 @@ def hospital(draw, size, hidden_sway=0.0):
     earlier, lactate = 7 + 0.7 * (hidden + draw.normal(size=(2, size)) * 0.7)
     sway = hidden_sway * hidden if hidden_sway else earlier - 7
     treated = draw.random(size) < expit(0.8 * frailty + 0.6 * sway + draw.normal(0, 0.3))
-    value = 7 + 0.5 * frailty + 0.6 * sway + _ON_VALUE * treated + 0.6 * draw.normal(size=size)
+    value = 7 + 0.5 * frailty + 0.6 * sway + ON_VALUE * treated + 0.6 * draw.normal(size=size)
 
     death, lost = np.ceil(draw.exponential([4000 * np.exp(-frailty), np.full(size, 1500.0)]))
     last_seen = np.minimum(np.minimum(death, lost), 2000)
@@ -61,7 +61,7 @@ def hospital(draw, size, hidden_sway=0.0):
     made.records(tables.ADMISSION, is_admitted, admitted, np.minimum(discharged, last_seen))
     for concept, has in zip(tables.CODES, codes, strict=True):
         made.records(concept, has, -draw.integers(1, 365, size))
-    rows = pd.DataFrame(dict(zip(_ADJUSTED, [age, *codes], strict=True)))
+    rows = pd.DataFrame(dict(zip(ADJUSTED, [age, *codes], strict=True)))
     return made, rows.assign(
         treated=treated,
         died=(death <= last_seen) & (death <= _LAST_DAY),
@@ -76,9 +76,9 @@ def hospital(draw, size, hidden_sway=0.0):
 
 def values(rows):
     """By figure: the truth, and the reference's estimate and error."""
-    terms, treated = reference.columns(rows, [*_ADJUSTED, "earlier"]), rows.treated.to_numpy()
+    terms, treated = reference.columns(rows, [*ADJUSTED, "earlier"]), rows.treated.to_numpy()
     return {
-        "effect": (_ON_VALUE, *reference.doubly_robust(terms, treated, rows.value.to_numpy())),
+        "effect": (ON_VALUE, *reference.doubly_robust(terms, treated, rows.value.to_numpy())),
         "secondary_outcomes.days_in_hospital.effect": (
             rows.on_days.mean(),
             *reference.doubly_robust(terms, treated, rows.days.to_numpy()),
@@ -87,7 +87,7 @@ def values(rows):
 
 
 def admissions(rows):
-    terms, outcome = reference.columns(rows, [*_ADJUSTED, "earlier"]), np.sign(rows.days.to_numpy())
+    terms, outcome = reference.columns(rows, [*ADJUSTED, "earlier"]), np.sign(rows.days.to_numpy())
     return {
         "effect": (
             rows.on_admission.mean(),
@@ -99,4 +99,4 @@ def admissions(rows):
 def proximal(rows):
     rows = rows.dropna(subset="value")
     given = (rows[name].to_numpy(float) for name in ("treated", "value", "lactate", "earlier"))
-    return {"effect": (_ON_VALUE, *reference.two_stage(reference.columns(rows, _ADJUSTED), *given))}
+    return {"effect": (ON_VALUE, *reference.two_stage(reference.columns(rows, ADJUSTED), *given))}

@@ -40,3 +40,55 @@ def two_stage(terms, treated, outcome, instrument, regressor):
     inverse = np.linalg.inv(first.T @ second)
     slopes = inverse @ first.T @ outcome
     return slopes[0], np.linalg.norm(first @ inverse[0] * (outcome - second @ slopes))
+
+
+def nearest(scores, treated, ratio, caliper):
+    """Each row's matched set, or -1. The treated choose in the order of their rows."""
+    sets, free = np.full(len(scores), -1), np.where(treated, np.inf, scores)
+    for row in np.tile(np.flatnonzero(treated), ratio):
+        gaps = np.abs(free - scores[row])
+        if gaps[best := gaps.argmin()] <= caliper:
+            sets[[row, best]], free[best] = row, np.inf
+    return sets
+
+
+def _clustered(influences, clusters):
+    return np.linalg.norm(np.bincount(np.unique(clusters, return_inverse=True)[1], influences))
+
+
+def weighted_difference(treated, outcome, weights, clusters, strata=None):
+    """With `strata`, the error is that within them."""
+    influences, means = np.zeros(len(outcome)), []
+    for arm, sign in ((~treated, -1), (treated, 1)):
+        means.append(np.average(outcome[arm], weights=weights[arm]))
+        centre = means[-1]
+        if strata is not None:
+            cells = np.unique(strata[arm], return_inverse=True)[1]
+            centre = (np.bincount(cells, outcome[arm]) / np.bincount(cells))[cells]
+        influences[arm] = sign * weights[arm] * (outcome[arm] - centre) / weights[arm].sum()
+    return means[1] - means[0], _clustered(influences, clusters)
+
+
+def cox(treated, times, events, weights, clusters):
+    """The log hazard ratio, with Breslow's ties and a robust error."""
+    place, slope = np.unique(times, return_inverse=True)[1], 0.0
+    at_risk = [np.bincount(place, weights * arm)[::-1].cumsum()[::-1] for arm in (~treated, treated)]
+    struck = np.bincount(place, weights * events)
+    for _ in range(8):
+        total = at_risk[0] + np.exp(slope) * at_risk[1] + 1e-300
+        share = np.exp(slope) * at_risk[1] / total
+        information = struck @ (share * (1 - share))
+        slope += ((weights * events) @ treated - struck @ share) / information
+    expected = treated * np.cumsum(struck / total)[place] - np.cumsum(share * struck / total)[place]
+    residuals = weights * (events * (treated - share[place]) - np.exp(slope * treated) * expected)
+    return slope, _clustered(residuals, clusters) / information
+
+
+def true_log_hazard_ratio(control_risks, treated_risks):
+    """From each arm's cumulative risks over time, which begin with 0, had nobody been censored."""
+    risks = np.array([control_risks, treated_risks])
+    struck, at_risk, slope = np.diff(risks), 1 - risks[:, :-1], 0.0
+    for _ in range(8):
+        share = np.exp(slope) * at_risk[1] / (at_risk[0] + np.exp(slope) * at_risk[1])
+        slope += (struck[1].sum() - struck.sum(0) @ share) / (struck.sum(0) @ (share * (1 - share)))
+    return slope

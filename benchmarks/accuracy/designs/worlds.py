@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pandas as pd
 
-from benchmarks.accuracy.designs import measures
+from benchmarks.accuracy.designs import matching, measures
 from benchmarks.accuracy.omop.worlds import compiled
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
@@ -28,6 +28,22 @@ WORLDS = {
         measures.PROXIES, measures.SIZES, partial(measures.hospital, hidden_sway=1.0), measures.proximal
     ),
 }
+for name, section in {"pairs": {"ratio": 1}, "sets": {"ratio": 4}, "strata": {"strata": 5}}.items():
+    for outcome, analysis in {"stay": matching.stays, "death": matching.deaths}.items():
+        WORLDS[f"{name}-{outcome}"] = World(
+            matching.study(outcome, **section),
+            matching.SIZES,
+            matching.hospital,
+            partial(analysis, **section),
+        )
+for name in ("pairs", "strata"):
+    WORLDS[f"{name}-small"] = WORLDS[f"{name}-death"]._replace(sizes=(150,) * 12 + (40,) * 10)
+WORLDS["pairs-omop"] = WORLDS["values"]._replace(
+    study=measures.VALUES | {"matching": {"ratio": 1}},
+    reference=partial(
+        matching.values, covariates=[*measures.ADJUSTED, "earlier"], truth=measures.ON_VALUE, ratio=1
+    ),
+)
 
 
 def drawn(world: World, seed: int, folder: Path):

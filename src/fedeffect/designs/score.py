@@ -1,23 +1,62 @@
 """A design's work on a site's rows. Only a site loads this module, or any design's of the same name."""
 
-from collections.abc import Callable, Mapping, MutableSequence, Sequence
+from collections.abc import Callable, Iterator, Mapping, MutableSequence, Sequence
+from dataclasses import dataclass
+from typing import Protocol, TypeVar
 
+from fedeffect.cohort.blocks import Span
+from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Cohort
 from fedeffect.designs.parts import part_of
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
-from fedeffect.learner.interface import SiteFit
+from fedeffect.exact.random import Keys
+from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.totals.site_sums import Rescoring
 from fedeffect.study.model import Question
+
+T = TypeVar("T")
 
 Fitting = Callable[[Message], tuple[Cohort, SiteFit]]
 """Gives the cohort as a request's set of models reads it, and those models' fit at the site."""
 
 
+Weighting = Callable[[int, int, Fitted], Fitted]
+"""From what the models say of some rows, the same with the design's own weights."""
+
+
+class SiteRows(Cohort, Protocol):
+    def keys(self, start: int, stop: int) -> Keys:
+        """The hashes of the rows' patients, which rise."""
+
+    def as_shared(self, start: int, stop: int) -> ModelRows:
+        """As `read`, but without any scores of histories that the site has refitted for itself."""
+
+
+@dataclass(frozen=True)
+class Reweighted:
+    """A `SiteFit`."""
+
+    models: SiteFit
+    weighting: Weighting
+
+    @property
+    def freedom(self) -> float:
+        return self.models.freedom
+
+    def of_rows(self, start: int, stop: int) -> Fitted:
+        return self.weighting(start, stop, self.models.of_rows(start, stop))
+
+    def each(self, work: Callable[[int, int, Fitted], T], spans: Sequence[Span]) -> Iterator[T]:
+        return self.models.each(
+            lambda start, stop, its: work(start, stop, self.weighting(start, stop, its)), spans
+        )
+
+
 class Score:
-    def __init__(self, fitting: Fitting) -> None:
-        self.fitting = fitting
+    def __init__(self, cohort: SiteRows, fitting: Fitting) -> None:
+        self.cohort, self.fitting = cohort, fitting
 
     def census_parts(self, request: Message) -> dict[str, Floats]:
         """Its own, among those of `Sums.census_parts`."""
@@ -28,6 +67,10 @@ class Score:
         lacks."""
         raise ValueError("This design has no second Census.")
 
+    def weighting(self, request: Message) -> Weighting | None:
+        """What replaces the balanced inverse probability weights, under every set of models."""
+        return None
+
     def rescoring(self, request: Message) -> Rescoring | None:
         """What replaces the doubly robust score under this set of models. It may raise NotEstimable."""
         return None
@@ -37,5 +80,5 @@ class Score:
         return {}
 
 
-def score_of(question: Question, fitting: Fitting) -> Score:
-    return part_of(question.design.folder, Score)(fitting)
+def score_of(question: Question, cohort: SiteRows, fitting: Fitting) -> Score:
+    return part_of(question.design.folder, Score)(cohort, fitting)

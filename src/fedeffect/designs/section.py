@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, ClassVar
 from msgspec import Struct
 
 if TYPE_CHECKING:
-    from fedeffect.study.model import Study
+    from fedeffect.study.model import Estimand, Study
     from fedeffect.study.roles import Role
 
 
@@ -16,6 +16,23 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Whether it assumes no unmeasured confounding."""
     has_other_estimands: ClassVar[bool] = True
     """Whether its weights can be tilted to give the effect in other populations too."""
+    selects_by_covariates: ClassVar[bool] = False
+    """Whether the covariates decide who counts, so that a hospital must allow them in the role "cohort"."""
+
+    @property
+    def title(self) -> str:
+        """As a study file has it."""
+        return f"[{self.folder}]"
+
+    @property
+    def estimand(self) -> "Estimand":
+        """Unless the study states one."""
+        return "ate"
+
+    @property
+    def has_inverse_weights(self) -> bool:
+        """Whether its weights are about the inverse of each row's chance of its arm, and so may be heavy."""
+        return self.rests_on_covariates
 
     @property
     def columns(self) -> "tuple[tuple[Role, str], ...]":

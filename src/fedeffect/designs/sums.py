@@ -14,6 +14,8 @@ from fedeffect.study.model import Question
 class Sums:
     census_cost: ClassVar[Mapping[str, float]] = MappingProxyType({})
     """What its own parts of a Census tell of a patient, by the fields of `disclosure.cost.Cost`."""
+    displaced: ClassVar[float] = 0.0
+    """How many other patients a usual one brings into the Score round's sums, or pushes out of them."""
 
     def census_parts(self, request: Message) -> tuple[Part, ...]:
         return odds_parts(request)

@@ -1,9 +1,13 @@
 """How a report describes a design."""
 
 from collections.abc import Callable, Iterator
+from pkgutil import iter_modules
+from typing import ClassVar
 
+from fedeffect import designs
 from fedeffect.combining.estimate.types import Estimate
-from fedeffect.console.wording import plural
+from fedeffect.console.form.fields import Field
+from fedeffect.console.wording import POPULATIONS, plural
 from fedeffect.designs.parts import part_of
 from fedeffect.study.model import Study
 
@@ -30,8 +34,21 @@ WEIGHTS = {
 
 
 class Words:
+    fields: ClassVar[tuple[Field, ...]] = ()
+    """Its part of the console's form."""
+
     def __init__(self, study: Study) -> None:
         self.study = study
+
+    def population(self) -> str:
+        return POPULATIONS[self.study.whom]
+
+    def weights(self) -> str:
+        return WEIGHTS[self.study.whom]
+
+    def protocol(self) -> Iterator[tuple[str, str]]:
+        """Each sentence, after the part of a trial's protocol that it belongs to."""
+        yield from ()
 
     def estimation(self, estimate: Estimate, cite: Cite) -> Iterator[str]:
         """The sentences of a paper's methods."""
@@ -41,7 +58,7 @@ class Words:
             "and assumed no unmeasured confounding. All patients counted in the estimate."
         )
         yield from self.models(estimate, cite)
-        yield f"{WEIGHTS[study.whom]} {cite(_TILTING)}."
+        yield f"{self.weights()} {cite(_TILTING)}."
         if study.covariates and estimate.features:
             yield (
                 f"The weights were corrected {cite(_BALANCING)} to balance the models' terms and "
@@ -84,3 +101,8 @@ class Words:
 
 def words_of(study: Study) -> Words:
     return part_of(study.design.folder, Words)(study)
+
+
+def every_field() -> tuple[Field, ...]:
+    folders = sorted(each.name for each in iter_modules(designs.__path__) if each.ispkg)
+    return tuple(field for folder in folders for field in part_of(folder, Words).fields)

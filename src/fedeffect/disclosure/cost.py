@@ -106,7 +106,13 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
     cost += _of_traits(int(summary.arrays["rows"][0]))
     if own := request.own_plan(summary):
         cost += _Reading(own, sealed.score_layout(own), step).cost()
-    return cost + _of_further_models(request.question)
+    return _with_displaced(request.question, cost) + _of_further_models(request.question)
+
+
+def _with_displaced(question: Question, cost: Cost) -> Cost:
+    """Her presence and her covariates also show in the sums of the patients whom she displaces."""
+    theirs = sums_of(question).displaced * cost.member
+    return cost + Cost(member=theirs, covariate=theirs)
 
 
 def _of_further_models(question: Question) -> Cost:
@@ -149,7 +155,7 @@ def expected_cost(question: Question) -> Cost:
     kinds = (question.outcome_type, *others[:1], *others[1:][-1:])
     families = len(subgroup_families(question))
     cost = _of_small_study(kinds, len(question.subgroups), families, bool(question.modifiers))
-    return cost + _of_further_models(question)
+    return _with_displaced(question, cost) + _of_further_models(question)
 
 
 @lru_cache(maxsize=64)
@@ -214,7 +220,7 @@ class _Reading:
         member += sum(map(self._member, whole)) + in_others
         member += sum(self._count(each) + _HALF * self._inside(each) for each in subgroups)
         member += self._terms() + self._told("last seen", rows)
-        member += self._told("propensities", rows)
+        member += self._told("propensities", rows) + self._told("eligible", rows)
         traits = self._told("gram", _HALF * rows) + self._told("mix", rows) + self._told("bins", rows)
 
         term = max(self._told("table", rows), self._told(history_balance.NAME, 1.0))
@@ -262,6 +268,7 @@ class _Reading:
         means = self._told(f"means {name}", weight, sealed.DENOMINATORS) * (1.0 if measure.outcome else _HALF)
         return (
             means
+            + self._told(f"imbalance {name}", weight, 0)
             + self._told(f"effects {name}", self._plan.rows_each, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"uncarried {name}", self._plan.rows_each, sealed.MEMBERS) * 2

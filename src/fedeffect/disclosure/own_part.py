@@ -20,7 +20,7 @@ _ROWS_NOISE = 5.0  # patients
 
 
 def stated_rows(
-    rows: Sequence[int], patients: Sequence[int], about: str, limits: Limits
+    rows: Sequence[int], patients: Sequence[int], about: str, limits: Limits, most_controls: int = 1
 ) -> tuple[int, list[int]]:
     """A site's noisy rows in all, and in each arm. The latter are zeros unless both arms have enough
     patients.
@@ -30,7 +30,11 @@ def stated_rows(
     """
     protection = protection_of(replace(limits, more_noise=(1, 1)))
     draws = Noise(limits, b"rows", about.encode(), canonical_json(rows)).normal(2)
-    noisy = np.rint(floats(rows) + draws * (_ROWS_NOISE * protection.noise_scale)).astype(int).tolist()
+    noisy = (
+        np.rint(floats(rows) + draws * [most_controls, 1] * (_ROWS_NOISE * protection.noise_scale))
+        .astype(int)
+        .tolist()
+    )
     least = protection.floor if limits.seals else 0
     if not are_enough(patients, limits, "own effect", about, least=least).all():
         return max(sum(noisy), limits.min_cell), [0, 0]

@@ -47,6 +47,8 @@ class Fitted:
     refinement: Floats | float = 0.0
     """(n,): what the weak terms and the balancing added to each weight, signed by its arm. Times a further
     outcome's residual, it is that outcome's `evidence`."""
+    kept: NDArray[np.bool_] | None = None
+    """(n,): the rows that have a counterpart, if a design leaves out the others."""
 
     @property
     def described(self) -> Floats:

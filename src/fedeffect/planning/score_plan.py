@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedeffect.designs.plan import plan_of
 from fedeffect.exact.maths import Floats, bisect, exp, floats, total
 from fedeffect.messages.cohort.criteria import criteria
 from fedeffect.messages.cohort.encoding import Encoding
@@ -134,7 +135,7 @@ def score_plan(
         plan = _with_course(plan, counted)
     if question.rows_per_patient:
         plan = with_room_for_rows(plan, question.rows_per_patient)
-    return replace(header, encoding=encoding), plan
+    return replace(header, encoding=encoding), plan_of(question).adapted(question, plan, counted)
 
 
 class Counted:

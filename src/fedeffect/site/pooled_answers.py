@@ -19,12 +19,13 @@ from fedeffect.cohort.flat.untimed import concurrent_events
 from fedeffect.cohort.model_rows import Cohort, ModelRows
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.designs.score import Score, score_of
+from fedeffect.designs.score import Reweighted, Score, Weighting, score_of
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
 from fedeffect.disclosure.own_part import stated_rows
 from fedeffect.exact.message import Message, canonical_json, sha256
+from fedeffect.exact.random import Keys
 from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site import answers as learning
 from fedeffect.learner.site.open_parts import open_part
@@ -62,7 +63,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.other_outcomes import columns_of, modelled, other_outcomes
 from fedeffect.study.roles import subgroup_families
-from fedeffect.study.table import Table
+from fedeffect.study.table import BLOCK_ROWS, Table
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,7 @@ class _Rows(WithOtherOutcomes):
     """The cohort, whose models also read the scores of the patients' histories if the request has any."""
 
     source: CohortHistory | None
+    shared: Cohort
     learned_from: Cohort
     indicators: tuple[int, ...]
     fits: dict[tuple[str, str], SiteFit] = dataclasses.field(default_factory=dict)
@@ -81,6 +83,14 @@ class _Rows(WithOtherOutcomes):
             return rows
         inside = self.encoded.block(start, stop, ()).subgroups[list(self.indicators)]
         return dataclasses.replace(rows, codes=np.vstack([inside, rows.codes]))
+
+    def as_shared(self, start: int, stop: int) -> ModelRows:
+        return self.shared.read(start, stop)
+
+    def keys(self, start: int, stop: int) -> Keys:
+        rows = self.encoded.table_rows(start, stop)
+        pieces = np.split(rows, np.flatnonzero(np.diff(rows // BLOCK_ROWS)) + 1)
+        return np.concatenate([self.table.keys(each[0], each[-1] + 1)[each - each[0]] for each in pieces])
 
 
 def answer(
@@ -102,9 +112,10 @@ def answer(
                 encoded, compiled.history, encoded.table_rows, _name(request, encoded), has_repeats
             )
         model = SparseModel.of(request)
-        learned_from: Cohort = encoded
+        as_shared: Cohort = encoded
+        learned_from = as_shared
         if model and source:
-            learned_from = scored = Scored.of(model, source)
+            learned_from = as_shared = scored = Scored.of(model, source)
             if site not in header.fitted_by:
                 problem = problem_of(for_models.question, header.encoding, header.question.whom)
                 learned_from = with_own_steps(scored, model, source, problem)
@@ -114,13 +125,14 @@ def answer(
             header.encoding,
             table,
             source,
+            as_shared,
             learned_from,
             header.indicators,
             compiled=compiled,
         )
         if header.step == "learn":
             return _learn(request, site, cohort, limits)
-        design = score_of(header.question, partial(_under, cohort=cohort))
+        design = score_of(header.question, cohort, partial(_under, cohort=cohort))
         if header.bridging:
             lacks = _lacks(header.question, cohort)
             return Draft(Message(), sums=design.subgroups_vector(request, encoded.census.patients, lacks))
@@ -188,19 +200,27 @@ def _score(request: Message, design: Score, cohort: _Rows, limits: Limits) -> Dr
     census = encoded.census
     if encoded.question.cohort != question.cohort:  # rows and attrition are those of the main outcome
         census = CohortMembership(question, cohort.table).census()
-    models = _site_models(request, cohort)
-    if question.trim:
-        rows, patients = map(tuple, left_after(question.trim, cohort, models).tolist())
-        census = replace(census, rows=rows, patients=patients, about=f"{census.about} {question.trim}")
+    weighting = design.weighting(request)
+    models = _reweighted(_site_models(request, cohort), weighting)
+    if question.trim or asked.plan.has_unmatched:
+        rows, patients = map(tuple, left_after(asked.plan.trim, cohort, models).tolist())
+        rule = (
+            (question.design, asked.plan.findings, question.seed, question.trim)
+            if weighting
+            else question.trim
+        )
+        census = replace(census, rows=rows, patients=patients, about=f"{census.about} {rule}")
     arrays = layout.zeros(pooled.score_shapes(asked.message))
     if "single" in arrays:
         further_rows = sum(encoded.census.rows) - encoded.census.eligible_patients
         arrays["single"][:] = not is_enough(further_rows, limits, "further rows", encoded.census.about)
-    arrays["rows"][:], arrays["arms"][:] = stated_rows(census.rows, census.patients, census.about, limits)
+    arrays["rows"][:], arrays["arms"][:] = stated_rows(
+        census.rows, census.patients, census.about, limits, asked.plan.most_controls
+    )
     arrays["filled"][:] = halvings([encoded.filled[name] for name in question.covariates])
     arrays["odd"][[at for at in encoded.odd_columns if at < len(question.covariates)]] = 1
     arrays["lacks"][:] = _lacks(question, cohort)
-    for_subgroups = [_subgroup_models(each, design) for each in given_subgroups]
+    for_subgroups = [_subgroup_models(each, design, weighting) for each in given_subgroups]
     for measure in asked.plan.subgroups():
         if measure.model_set is not None and not for_subgroups[measure.model_set]:
             arrays["lacks"][measure.whom.subgroup] = 1
@@ -259,11 +279,15 @@ def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
     return cohort, _site_models(request, cohort)
 
 
-def _subgroup_models(request: Message, design: Score) -> SubgroupModels | None:
+def _reweighted(models: SiteFit, weighting: Weighting | None) -> SiteFit:
+    return Reweighted(models, weighting) if weighting else models
+
+
+def _subgroup_models(request: Message, design: Score, weighting: Weighting | None) -> SubgroupModels | None:
     """None if the design cannot score the cohort once the subgroups are known."""
     cohort, models = design.fitting(request)
     try:
-        return SubgroupModels(cohort, models, design.rescoring(request))
+        return SubgroupModels(cohort, _reweighted(models, weighting), design.rescoring(request))
     except NotEstimable:
         return None
 

@@ -14,14 +14,18 @@ _ADVICE = {
     "measure effect_measure hazard_ratio risk_ratio odds_ratio": (
         "Every result has the difference and each ratio that its `outcome_type` allows. Remove this key."
     ),
-    "matching caliper weights weighting iptw propensity_score": (
+    "match caliper ratio": "To match on the propensity score, give `ratio` and `caliper` under [matching].",
+    "weights weighting iptw propensity_score": (
         "Patients are weighted by their propensity. `estimand` chooses the weights, and `trim` their range."
     ),
     "time_at_risk risk_window": "Time at risk is set by `horizon`, under [follow_up].",
     "per_protocol as_treated": "Use [follow_up.on_treatment], or for OMOP tables [new_users.on_treatment].",
     "competing_risk competing_event": "The competing event is `competing`, under [follow_up].",
     "washout": "For OMOP tables, set `prior_observation_days` or `washout_days` under [new_users].",
-    "strata stratify interactions": "Give each group under [subgroups], or list covariates in `modifiers`.",
+    "strata stratify interactions": (
+        "Give each group under [subgroups], or list covariates in `modifiers`. For strata of the propensity "
+        "score, give `strata` under [matching]."
+    ),
 }
 
 ADVICE = {key: sentence for keys, sentence in _ADVICE.items() for key in keys.split()}

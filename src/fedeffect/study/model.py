@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field, structs
 
+from fedeffect.designs.matching.section import Matching
 from fedeffect.designs.proxies.section import Proxies
 from fedeffect.designs.section import Section
 from fedeffect.study.errors import StudyError as StudyError
@@ -127,6 +128,7 @@ class Question(_Section, frozen=True, kw_only=True):
     trim: tuple[float, float] | UnsetType = UNSET
     """Patients whose propensity is outside these count in no figure."""
     secondary_outcomes: tuple[str, ...] | UnsetType = UNSET
+    matching: Matching | UnsetType = UNSET
     concepts: dict[str, ConceptIds | ConceptSet] | UnsetType = UNSET
     lookbacks: dict[str, Lookback] | UnsetType = UNSET
     measures: dict[str, Lookback] | UnsetType = UNSET
@@ -143,8 +145,13 @@ class Question(_Section, frozen=True, kw_only=True):
         return COMPILED if self.is_omop else STORED
 
     @property
+    def designs(self) -> list[Section]:
+        """Those that it names. A checked study has at most one."""
+        return [each for each in (self.proxies, self.matching) if each]
+
+    @property
     def design(self) -> Section:
-        return self.proxies or Section()
+        return next(iter(self.designs), Section())
 
     @property
     def counts_episodes(self) -> bool:
@@ -153,7 +160,7 @@ class Question(_Section, frozen=True, kw_only=True):
 
     @property
     def whom(self) -> Estimand:
-        return self.estimand or "ate"
+        return self.estimand or self.design.estimand
 
     def bounds_of(self, outcome: str) -> tuple[float, float] | None:
         """Those that the study states for a continuous outcome."""

@@ -88,8 +88,7 @@ def parse_member(document: object) -> Study:
     _check_follow_up(study)
     _check_bounds(study)
     _check_trim(study)
-    for fault in study.design.faults(study):
-        raise StudyError(fault)
+    _check_design(study)
     check_derived(study.derived or {}, formulas(study))
     check_conditions(study)
     study = without_unused(study)
@@ -188,7 +187,7 @@ def _check_sizes(study: Study) -> None:
             if count > 1:
                 raise StudyError(f"`{key}` lists {name!r} twice.")
     if not all(0 < len(name) <= MAX_NAME_LENGTH for _, name in study.design.columns):
-        raise StudyError(f"Each name in [{study.design.folder}] must have 1 to {MAX_NAME_LENGTH} characters.")
+        raise StudyError(f"Each name in {study.design.title} must have 1 to {MAX_NAME_LENGTH} characters.")
     if study.features is not None and not 1 <= study.features <= MAX_FEATURES:
         raise StudyError(f"`features` is {study.features:,}, but must be from 1 to {MAX_FEATURES:,}.")
     if study.noise is not UNSET and not 1 <= study.noise <= MAX_NOISE:
@@ -250,6 +249,14 @@ def _check_trim(study: Study) -> None:
         return
     if not 0 <= study.trim[0] < study.trim[1] <= 1:
         raise StudyError("`trim` must be the lowest and the highest propensity to keep, as in [0.05, 0.95].")
+
+
+def _check_design(study: Study) -> None:
+    if len(study.designs) > 1:
+        first, second, *_ = (each.title for each in study.designs)
+        raise StudyError(f"{first} cannot be used with {second}.")
+    for fault in study.design.faults(study):
+        raise StudyError(fault)
 
 
 def _check_roles(study: Study) -> None:

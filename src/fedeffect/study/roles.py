@@ -123,6 +123,8 @@ def acts(question: Question) -> Iterator[tuple[Role, str, str | None]]:
 def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], str]]:
     if question.trim:  # it keeps patients by a function of their covariates
         yield "cohort", (*question.covariates, *question.modifiers), "trim"
+    if question.design.selects_by_covariates:
+        yield "cohort", question.covariates, question.design.folder
     if plan := question.follow_up:
         if plan.competing:  # a result gives its events and its risk
             yield "outcome", parse_condition(plan.competing).columns(), "follow_up.competing"

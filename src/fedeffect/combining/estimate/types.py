@@ -199,6 +199,8 @@ class TableOne(msgspec.Struct, frozen=True):
     sampled_rows: int
     sentence: str
     lines: tuple[Characteristic, ...]
+    before_matching: tuple[int, int] | UnsetType = UNSET
+    """The treated and the control rows that `before` describes, if some were then left unmatched."""
 
 
 class Distinction(msgspec.Struct, frozen=True):

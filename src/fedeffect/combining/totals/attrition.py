@@ -78,14 +78,19 @@ def attrition(reading: Reading) -> tuple[Attrition, ...]:
     noise = np.append(lost.variances, total(followed.variances[sealed.UNKNOWN]))
     rows = sum(round(each) for each in reading.rows.tolist())
     *dropped, unknown = shown(counts, noise, lost.min_cell).tolist()
-    *before, last = steps(rows, [*dropped, min(unknown, rows)])
+    later = {}
     if trimmed := reading.totals.part("trimmed rows"):
-        removed = int(
-            shown(total(trimmed.values.ravel()), total(trimmed.variances.ravel()), trimmed.min_cell)
-        )
-        *before, _ = steps(rows + removed, [*dropped, 0])
-        before.append(Attrition("trimmed by propensity", removed, rows))
-    return (*before, last)
+        removed = shown(total(trimmed.values.ravel()), total(trimmed.variances.ravel()), trimmed.min_cell)
+        later["trimmed by propensity"] = int(removed)
+    if eligible := reading.totals.part("eligible"):
+        removed = shown(total(eligible.values) - rows, 2 * total(eligible.variances), eligible.min_cell)
+        later["unmatched"] = int(removed)
+    left = rows + sum(later.values())
+    *before, _ = steps(left, [*dropped, 0])
+    for step, count in later.items():
+        left -= count
+        before.append(Attrition(step, count, left))
+    return (*before, steps(rows, [*dropped, min(unknown, rows)])[-1])
 
 
 def unassigned(reading: Reading) -> float:
@@ -94,7 +99,7 @@ def unassigned(reading: Reading) -> float:
     if lost is None:
         return 0.0
     blank = shown(lost.values, lost.variances, lost.min_cell)[STEPS.index("treatment unknown")]
-    return float(blank / (blank + total(reading.rows)))
+    return float(blank / (blank + total(reading.eligible)))
 
 
 def exclusions(question: Question, reading: Reading) -> tuple[Criterion, ...]:

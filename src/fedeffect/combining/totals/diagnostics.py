@@ -95,7 +95,7 @@ def _remedy(reading: Reading, *, treated_have_controls: bool = False) -> str:
 
 
 def _equipoise(reading: Reading, counted: Noisy) -> Diagnostic:
-    rows = float(total(reading.rows))
+    rows = float(total(reading.eligible))
     share = min(max(float(counted.values[0]) / rows, 0.0), 1.0)
     return verdict(
         "equipoise",
@@ -170,7 +170,8 @@ def _model_fit(reading: Reading, headline: Contrast, errors: Noisy) -> Diagnosti
     outcome = reading.totals.plan.outcomes[0]
     risks = np.clip(headline.arms.values, 1 / rows, 1 - 1 / rows)
     of_outcome = max(float(total(risks * (1 - risks))) / 2, outcome.spread * outcome.spread)
-    whole = np.array([reading.rows[0] * reading.rows[1] / rows, of_outcome * rows])
+    control, treated = reading.eligible.tolist()
+    whole = np.array([control * treated / (control + treated), of_outcome * rows])
     explained = np.clip(1 - errors.values / whole, -9.0, 1.0)
     margins = 0.05 + 3 * np.sqrt(1 / whole + errors.variances / (whole * whole))
     finding = f"The models explain {max(explained[0], 0.0):.1%} of the variance of the treatment"

@@ -98,6 +98,8 @@ class Pooled:
         arms = two_arms(part, known)
         if arms and (effects := self.part(f"effects {measure.name}")):
             arms = with_effects(arms, effects, measure.usual_effect, known)
+        if arms and (imbalance := self.part(f"imbalance {measure.name}")):
+            arms = _as_weighted(arms, imbalance, measure.what.mean)
         return arms
 
     def given_subgroups(self, model_set: int) -> "Pooled":
@@ -183,6 +185,15 @@ def once_for_measure(work: Callable[[Measure], T]) -> Callable[[Measure], T]:
         return found[measure.name]
 
     return recalled
+
+
+def _as_weighted(adjusted: TwoArms, imbalance: Noisy, centre: float) -> TwoArms:
+    """The weighted rows' own means."""
+    weights, predictions = imbalance.values
+    sums = (adjusted.values - centre) * adjusted.denominators + predictions
+    values = centre + sums / np.maximum(adjusted.denominators + weights, adjusted.denominators / 2)
+    control, treated = (values - adjusted.values).tolist()
+    return replace(adjusted, values=values, imbalance=treated - control)
 
 
 def _with_counted_events(rates: TwoArms, centre: float, ratio: Noisy, intervals: Noisy) -> TwoArms:

@@ -43,6 +43,8 @@ class TwoArms:
     """Of freedom, for the variance of their difference."""
     arm_degrees: Floats
     """The same for each one's own variance."""
+    imbalance: float = 0.0
+    """The part of their difference that the covariates explain, if the values are not adjusted for it."""
 
     @cached_property
     def covariance(self) -> Floats:

@@ -78,6 +78,7 @@ class Reading:
             has_own = measure.is_restated or measure.whom.has_bridges
             bias = self._bias_in(measure, f"evidence {measure.name}") if has_own else whole.bias
             bias += self.by_other_subgroups(measure)
+        bias -= arms.imbalance
         allowances = below + max(-bias, 0.0), above + max(bias, 0.0)
         return Contrast(arms, allowances, scaling, measure.is_risk)
 
@@ -146,6 +147,12 @@ class Reading:
     @property
     def rows(self) -> Floats:
         return self.totals.rows
+
+    @property
+    def eligible(self) -> Floats:
+        """Each arm's rows, with any that were not matched."""
+        counted = self.totals.part("eligible")
+        return self.rows if counted is None else np.maximum(counted.values, self.rows)
 
     @cached_property
     def bias(self) -> float:

@@ -217,7 +217,7 @@ def whole_network(
         return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."
     if network.request.question.counts_episodes:  # an absent site is known only by its patients
         missing = round(missing * network.plan.rows_each)
-    share = missing / (missing + float(total(network.everyone.rows)))
+    share = missing / (missing + float(total(network.everyone.eligible)))
     like = spanning(_like_any(network, 0.99), headline)
     for entry in entries:
         if entry.status == "included" and entry.borrowed:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import reduce
 
 import numpy as np
+from msgspec import structs
 
 from fedeffect.combining.estimate.types import (
     ArmFigure,
@@ -50,7 +51,15 @@ def table_one(reading: Reading, odd: Container[str] = ()) -> TableOne | None:
     control, treated = (round(each) for each in reading.rows.tolist())
     whom = "the cohort that trimming left" if reading.totals.plan.trim else "the whole cohort"
     sentence = f"The table describes {whom} at the contributing sites, {control + treated:,} rows."
-    return TableOne(treated, control, control + treated, sentence, tuple(lines))
+    table = TableOne(treated, control, control + treated, sentence, tuple(lines))
+    if not reading.totals.plan.has_unmatched:
+        return table
+    control, treated = (round(each) for each in reading.eligible.tolist())
+    sentence = (
+        f"Before weighting, the table describes {whom} at the contributing sites, {control + treated:,} "
+        f"rows. After, it describes the {table.sampled_rows:,} that were matched."
+    )
+    return structs.replace(table, sentence=sentence, before_matching=(treated, control))
 
 
 def characteristics(
@@ -156,7 +165,7 @@ def overlap(reading: Reading) -> Overlap | None:
         return None
     control, treated = shown(part.values, part.variances, part.min_cell).tolist()
     # The bins are even in the preference score, so that a rare arm does not put everyone in the first.
-    sizes = reading.totals.plan.populations[0].rows
+    sizes = reading.totals.plan.eligible
     edges = (edge * sizes[1] / (edge * sizes[1] + (BINS - edge) * sizes[0]) for edge in range(BINS + 1))
     return Overlap(tuple(edges), tuple(treated), tuple(control))
 

@@ -41,7 +41,7 @@ def warnings(
 ) -> Iterator[str]:
     """`spanned` is the calibrated effect, if the headline's interval was widened to hold it."""
     yield from chosen(network.request.question)
-    yield from missing(round(float(total(network.everyone.rows))), sites)
+    yield from missing(round(float(total(network.everyone.eligible))), sites)
     yield from _more_noise(network)
     yield from _unassigned(network)
     yield from _cut(network)

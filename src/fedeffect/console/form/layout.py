@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec import inspect
 
 from fedeffect.console.form.fields import Among, Field, typed, with_type
+from fedeffect.designs.words import every_field
 from fedeffect.study.changes import Edits
 from fedeffect.study.model import Study
 
@@ -224,6 +225,7 @@ def sections(design: str) -> tuple[Section, ...]:
         return ()
     scope = [inspect.type_info(Study)]
     listed = _flat() if design == "flat" else _omop(design)
+    listed.append(Section("Other designs", every_field(), is_folded=True))
     wording = (*_LABELS, *_UNITS) if design == "flat" else _LABELS
     listed.append(Section("The report's wording", wording, is_folded=True))
     listed.append(Section("Hospitals", (_COVERAGE, _WITHOUT_SITES), is_folded=True))

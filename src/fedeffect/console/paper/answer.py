@@ -68,6 +68,8 @@ class Paper:
     def question(self) -> str:
         whom = POPULATIONS[self.estimate.estimand or "ate"]
         trimmed = ", after trimming" if self.estimate.trimming else ""
+        if any(each.step == "unmatched" for each in self.estimate.attrition):
+            trimmed = f"{trimmed} and matching" if trimmed else ", after matching"
         rows = row_limit(self.estimate)
         effect = f"The effect of {self.treated} versus {self.control} on {self.endpoint}"
         return f"{effect}, {whom}{trimmed}{rows and f', counting {rows}'}"

@@ -14,7 +14,7 @@ from fedeffect.combining.estimate import types as t
 from fedeffect.console.exhibits import Axis, Box, Chart, Flow, Forest, Layer, Line, TextTable
 from fedeffect.console.paper.answer import Paper
 from fedeffect.console.wording import Scale, Span, count, figure, label, number, percent, plural
-from fedeffect.designs.words import WEIGHTS
+from fedeffect.designs.words import WEIGHTS, words_of
 from fedeffect.messages.cohort.criteria import cause_of_loss
 from fedeffect.study.omop import columns
 
@@ -114,8 +114,11 @@ def table_one(paper: Paper) -> TextTable | None:
     table = paper.estimate.table_one
     if not table:
         return None
-    sizes = [figure(f"{rows:,}", n=rows) for rows in (table.treated_rows, table.control_rows)]
-    lines = [Line(label(f"{paper.row}s"), [*sizes, "", "", "", ""])]
+    arms = table.treated_rows, table.control_rows
+    before, after = (
+        [figure(f"{rows:,}", n=rows) for rows in each] for each in (table.before_matching or arms, arms)
+    )
+    lines = [Line(label(f"{paper.row}s"), [*before, "", *(after if table.before_matching else ["", ""]), ""])]
     levels = Counter(line.covariate for line in table.lines if line.level is not None)
     previous = None
     measurements: dict[int, list[t.Characteristic]] = {}
@@ -135,9 +138,11 @@ def table_one(paper: Paper) -> TextTable | None:
     for in_any_unit in measurements.values():
         lines += _measurement(paper, in_any_unit)
     crude = [*paper.arms, "Std. diff."]
-    headings = ["Characteristic", *crude, *(f"{each}, weighted" for each in crude)]
-    notes = [*_notes(table, paper.estimate.estimand or "ate")]
-    return TextTable("Baseline characteristics, before and after weighting", headings, lines, notes)
+    done, doing = ("matched", "matching") if table.before_matching else ("weighted", "weighting")
+    headings = ["Characteristic", *crude, *(f"{each}, {done}" for each in crude)]
+    weights = words_of(paper.study).weights() if paper.study else WEIGHTS[paper.estimate.estimand or "ate"]
+    notes = [*_notes(table, weights)]
+    return TextTable(f"Baseline characteristics, before and after {doing}", headings, lines, notes)
 
 
 def _measurement(paper: Paper, lines: Sequence[t.Characteristic]) -> Iterator[Line]:
@@ -189,12 +194,12 @@ def _characteristic(line: t.Characteristic) -> Iterator[str]:
         yield number(comparison.difference, 2)
 
 
-def _notes(table: t.TableOne, estimand: str) -> Iterator[str]:
+def _notes(table: t.TableOne, weights: str) -> Iterator[str]:
     yield table.sentence
     yield (
         "Figures are means (standard deviations) or counts (per cent), of those with a value. "
         "Outliers are capped, usually about four deviations out. A share too near none or all to show is "
-        f"given as a bound. {WEIGHTS[estimand]}."
+        f"given as a bound. {weights}."
     )
     margins = [[getattr(line, when).margin for line in table.lines] for when in ("before", "after")]
     if all(map(any, margins)):
@@ -235,7 +240,9 @@ def preference(paper: Paper) -> Chart | None:
     overlap = paper.estimate.overlap
     if not overlap or not any(overlap.treated) or not any(overlap.control):
         return None
-    odds = paper.estimate.arms.treated.rows / paper.estimate.arms.control.rows
+    arms, table = paper.estimate.arms, paper.estimate.table_one
+    treated, control = (table and table.before_matching) or (arms.treated.rows, arms.control.rows)
+    odds = treated / control
     edges = [edge / (edge + (1 - edge) * odds) for edge in overlap.edges]
     layers = []
     for style, name, counts in zip(

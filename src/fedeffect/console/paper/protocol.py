@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from fedeffect.console.wording import POPULATIONS, bounds, coverage_rule, row_limit
+from fedeffect.console.wording import bounds, coverage_rule, row_limit
+from fedeffect.designs.words import words_of
 from fedeffect.study.model import Study
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.sets import as_set, set_in_words
@@ -38,10 +39,11 @@ def _sentences(study: Study) -> Iterator[tuple[str, str]]:
     covariates = ", ".join(name for name in study.covariates if name not in implied) or "no covariate"
     history = ", common measurements and the recorded history" if study.is_omop else ""
     yield "Assignment", f"Treatment is taken to be as if randomised, given {covariates}{history}."
+    yield from words_of(study).protocol()
     design = study.new_users or study.entry or study.follow_up
     is_censored = any(getattr(design, rule, None) for rule in ("on_treatment", "censor_at"))
     kind = "per-protocol" if is_censored else "intention-to-treat"
-    whom = f"{POPULATIONS[study.whom]} ({study.whom.upper().replace('OVERLAP', 'ATO')})"
+    whom = f"{words_of(study).population()} ({study.whom.upper().replace('OVERLAP', 'ATO')})"
     yield "Causal contrast", f"The observational analogue of the {kind} effect, {whom}."
     if study.trim:
         low, high = study.trim

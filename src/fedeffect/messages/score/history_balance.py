@@ -43,9 +43,9 @@ def arm_scales(plan: ScorePlan) -> Floats:
 
     Either way a usual patient adds about 1, and the arms add as much as each other.
     """
-    rows = np.maximum(floats(plan.populations[0].rows), 1.0)
-    before = floats([-1.0, 1.0]) * np.sqrt(rows[::-1] / rows) / plan.rows_hidden
-    return np.array([before, before / plan.headline.usual_weight])
+    rows = np.maximum(floats([plan.eligible, plan.populations[0].rows]), 1.0)
+    before, after = floats([-1.0, 1.0]) * np.sqrt(rows[:, ::-1] / rows) / plan.rows_hidden
+    return np.array([before, after / plan.headline.usual_weight])
 
 
 def balance_part(model: SparseModel) -> Part:

@@ -24,7 +24,7 @@ _EVEN = 2.0
 
 def may_be_uneven(question: Question, models: SharedModels) -> bool:
     """Whether the covariates or the sites sway treatment enough for the weights to be worth counting."""
-    if not question.design.rests_on_covariates:  # so that its weights are not the propensity's
+    if not question.design.has_inverse_weights:
         return False
     # A gentle slope adds its square. A steep one in a rare flag adds far more, as it does to the weights.
     slopes = exp(models.coefficients[TREATMENT].clip(-_STEEPEST, _STEEPEST))

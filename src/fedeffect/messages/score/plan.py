@@ -87,6 +87,17 @@ class Repeats(Struct, frozen=True):
     """The places of the measures for which `Measure.has_effects`."""
 
 
+class AsWeighted(Struct, frozen=True):
+    """Says that the figures are the weighted rows' own. The outcome's model only measures their imbalance."""
+
+    eligible: tuple[float, float] | None = None
+    """If rows that have no counterpart are left out: about how many each arm has before that."""
+    most_controls: Annotated[int, Meta(ge=1)] = 1
+    """That count because one treated row does."""
+    spill: Annotated[float, Meta(ge=1)] = 1.0
+    """It multiplies the least noise's variance, for what one patient changes in the others' weights."""
+
+
 class PopulationPlan(Struct, frozen=True):
     """Whom a figure is for: the whole cohort or one subgroup, weighted towards an estimand."""
 
@@ -172,6 +183,9 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """How many secondary outcomes take the main outcome's time."""
     odds_within_sites: OddsCounts | UnsetType = UNSET
     """The cohort's `odds`, each taken over those of the patient's own site."""
+    as_weighted: AsWeighted | UnsetType = UNSET
+    findings: tuple[float, ...] | UnsetType = UNSET
+    """The design's own figures from the Census."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
@@ -223,6 +237,19 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     @property
     def headline(self) -> "Measure":
         return self.measures()[0]
+
+    @property
+    def has_unmatched(self) -> bool:
+        return bool(self.as_weighted and self.as_weighted.eligible)
+
+    @property
+    def eligible(self) -> tuple[float, float]:
+        """Each arm's rows, with any that will have no counterpart."""
+        return (self.as_weighted and self.as_weighted.eligible) or self.populations[0].rows
+
+    @property
+    def most_controls(self) -> int:
+        return self.as_weighted.most_controls if self.as_weighted else 1
 
     @property
     def unevenness(self) -> float:
@@ -524,11 +551,19 @@ class Measure:
 
     def _even_noise(self, reach: float, relative_error: Floats | float) -> Floats:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
+        if self.plan.as_weighted:
+            least *= math.sqrt(self.plan.as_weighted.spill)
         sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
         if self.outcome or self.whom.subgroup is not None:
             sampling *= math.sqrt(self.plan.room or 1.0)
         least *= self.plan.rows_hidden / self.plan.rows_each
-        return self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
+        noise = self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
+        # In a set of rows, one arm's weights follow the number in the other.
+        return np.full(2, noise.max()) if self.plan.as_weighted else floats(noise)
+
+    @property
+    def has_imbalance(self) -> bool:
+        return bool(self.plan.as_weighted) and not self.plan.is_own
 
     @property
     def counts_events(self) -> bool:

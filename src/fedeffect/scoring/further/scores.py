@@ -20,6 +20,7 @@ from fedeffect.scoring.totals.measures import (
     Modelled,
     crude_sum,
     evidence_sums,
+    imbalance_sums,
     modelled_means,
     recording_weights,
     tilt_sums,
@@ -157,6 +158,8 @@ class _Outcome:
         scored = self._scored(model, rows.weights)
         population = rows.only(self._population)
         sums = modelled_means(measure, population, scored)
+        if measure.has_imbalance:
+            sums["imbalance"] = imbalance_sums(measure, population, scored)
         moves = self._rows.fitted.refinement * scored.recorded * scored.residual
         sums["evidence"] = evidence_sums(measure, rows, moves[None])
         sums["patients"] = rows.patients(rows.inside & known)

@@ -17,9 +17,16 @@ _PREFERENCES = (0.3, 0.7)
 
 
 def check_sums(
-    plan: ScorePlan, block: Block, rows: WeightedRows, propensity: Floats, outcome: Modelled
+    plan: ScorePlan,
+    block: Block,
+    rows: WeightedRows,
+    eligible: WeightedRows,
+    propensity: Floats,
+    outcome: Modelled,
 ) -> Named:
+    """The propensity is judged among the `eligible` rows, which include the unmatched."""
     plain = counted(plan, rows)
+    before = counted(plan, eligible) if plan.has_unmatched else plain
 
     followed = np.zeros((2, len(propensity)), bool)
     followed[sealed.UNKNOWN] = ~block.known
@@ -30,20 +37,22 @@ def check_sums(
 
     squares = np.square(outcome.residual) * outcome.recorded * rows.inside
     squares = rows.held(squares, squares, np.full(2, FURTHEST * sealed.error_noise(plan)))
-    errors = np.square(block.treated - propensity) * plain, squares
+    errors = np.square(block.treated - propensity) * before, squares
 
     unlikely = in_tails(plan, propensity) & block.matched
     preference = _preference(plan, propensity)
     sums = {
         "followed": masked_sums(followed[:, None] & rows.arms, plain),
-        "equipoise": masked_sums((preference >= _PREFERENCES[0]) & (preference <= _PREFERENCES[1]), plain),
+        "equipoise": masked_sums((preference >= _PREFERENCES[0]) & (preference <= _PREFERENCES[1]), before),
         "tails": masked_sums(np.array([unlikely, unlikely & rows.arms]), plain),
         "trimmed": masked_sums(rows.inside, _trimmed(plan, rows) * plain),
-        "errors": np.array([masked_sums(rows.inside, each) for each in errors]),
+        "errors": np.array([masked_sums(eligible.inside, each) for each in errors]),
     }
+    if plan.has_unmatched:
+        sums["eligible"] = masked_sums(rows.arms, before)
     if not plan.is_own:
         cells = np.minimum((preference * BINS).astype(np.intp), BINS - 1) + np.uint8(BINS) * block.treated
-        sums["propensities"] = np.bincount(cells, rounded(plain), 2 * BINS).astype(np.int64)
+        sums["propensities"] = np.bincount(cells, rounded(before), 2 * BINS).astype(np.int64)
     return {name: each.ravel() for name, each in sums.items()}
 
 
@@ -69,6 +78,6 @@ def _trimmed(plan: ScorePlan, rows: WeightedRows) -> Floats:
 
 
 def _preference(plan: ScorePlan, propensity: Floats) -> Floats:
-    control, treated = plan.populations[0].rows
+    control, treated = plan.eligible
     evened = propensity / treated
     return evened / (evened + (1 - propensity) / control)

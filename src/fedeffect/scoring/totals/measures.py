@@ -10,7 +10,16 @@ from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import FINE_EDGES, FURTHEST, LATE, Measure, OutcomePlan, ScorePlan, Swing
+from fedeffect.messages.score.plan import (
+    FINE_EDGES,
+    FURTHEST,
+    LATE,
+    Heaviest,
+    Measure,
+    OutcomePlan,
+    ScorePlan,
+    Swing,
+)
 from fedeffect.messages.score.swings import effect_limits
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
@@ -230,6 +239,15 @@ def _uncarried(members: Floats, risks: Floats, factors: Floats) -> Whole:
     terms = factors * members
     terms[sealed.OWN_RISK :] *= risks
     return summed(rounded(terms))
+
+
+def imbalance_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
+    """The part "imbalance". Where weights are limited, the outcome's model makes up the rest."""
+    most = tuple(measure.if_even.score_furthest.tolist())
+    gaps = (rows.arms * rows.weights - rows.members) * np.minimum(rows.affordable(Heaviest(most, most)), 1.0)
+    terms = rows.by_patient(rounded(floats([gaps, gaps * (outcome.means - measure.what.mean)])))
+    furthest = rounded(FURTHEST * sealed.imbalance_noise(measure))[..., None]
+    return summed(terms.clip(-furthest, furthest).reshape(4, -1))
 
 
 def evidence_sums(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:

@@ -130,7 +130,7 @@ def _kept(rows: WeightedRows, values: Shorts, terms: Floats) -> Floats:
 
 def _unlikely(plan: ScorePlan, fitted: Fitted) -> Mask:
     """For each row of the part "unlikely", and each arm in turn: whether a row of the cohort counts there."""
-    bands = in_tails(plan, fitted.propensity)
+    bands = in_tails(plan, fitted.described if plan.as_weighted else fitted.propensity)
     bands[1:] &= ~bands[:-1]
     bands[-1] = False
     if "observed" in fitted.means:

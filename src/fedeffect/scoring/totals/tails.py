@@ -17,12 +17,14 @@ from fedeffect.scoring.totals.measures import counted, crude_sum
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 
 
-def left_after(trim: tuple[float, float], cohort: Cohort, models: SiteFit) -> Whole:
-    """(2, arms): the rows that trimming leaves, and the patients among them who have a recorded outcome."""
+def left_after(trim: tuple[float, float] | None, cohort: Cohort, models: SiteFit) -> Whole:
+    """(2, arms): the rows left by trimming and matching, and their patients with a recorded outcome."""
 
     def of_block(start: int, stop: int, fitted: Fitted) -> Whole:
         block = cohort.block(start, stop, ())
         kept = is_kept(trim, fitted.described)
+        if fitted.kept is not None:
+            kept &= fitted.kept
         if block.excluded is not None:
             kept &= ~block.excluded
         rows = WeightedRows.of(block, fitted, "ate")

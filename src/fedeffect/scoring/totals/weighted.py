@@ -189,11 +189,11 @@ class WeightedRows:
 
     def represented(self, heaviest: Heaviest) -> Floats:
         """The share of patients like each row that both arms can stand for, with weights up to these."""
-        return np.minimum(self._affordable(heaviest).min(axis=0), 1.0)
+        return np.minimum(self.affordable(heaviest).min(axis=0), 1.0)
 
     def evened(self, heaviest: Heaviest) -> "WeightedRows":
         """Where one arm's weight would be too heavy, both arms are lowered alike, so they stay comparable."""
-        affordable = self._affordable(heaviest)
+        affordable = self.affordable(heaviest)
         if affordable.min(initial=1.0) >= 1:
             return self
         whole = np.where(self._is_cut(heaviest), self._own(self._unlimited) * self.inside, self.weights)
@@ -225,7 +225,7 @@ class WeightedRows:
         """The inverse probability weight that each row would have in either arm."""
         return _inverses(self.propensity, self.recording, self.estimand)
 
-    def _affordable(self, heaviest: Heaviest) -> Floats:
+    def affordable(self, heaviest: Heaviest) -> Floats:
         """(2, rows): the most weight that each row could have in either arm, over what it would need."""
         of_row, of_patient = floats([heaviest.row, heaviest.patient])[..., None]
         shares = self.shares if self.has_repeats and not heaviest.has_room else 1.0

@@ -1,0 +1,1 @@
+"""Matching and stratification on the propensity score, within each site."""
