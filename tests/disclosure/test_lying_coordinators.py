@@ -16,6 +16,7 @@ from fedeffect.messages.pooled import learner_request
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.sealed import NUMERATORS
+from fedeffect.messages.sections import sections_of
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.messages.sums import COUNT_UNIT, Layout, Part
 from fedeffect.site import answers, pooled_answers
@@ -36,8 +37,9 @@ def fitting():
     requests, opened = {}, inprocess._opened
 
     def noting(request, *rest):
-        if header_of(request).step == "learn":
-            requests[learner_request(request).stage] = request
+        for section, _ in sections_of(request):
+            if header_of(section).step == "learn":
+                requests[learner_request(section).stage] = section
         return opened(request, *rest)
 
     with pytest.MonkeyPatch.context() as patch:

@@ -16,6 +16,7 @@ from fedeffect.messages.pooled import learner_request
 from fedeffect.messages.protocol import BadSummary, Limits
 from fedeffect.messages.request import header_of
 from fedeffect.messages.sealed import protection_in
+from fedeffect.messages.sections import answered
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.wards import BINARY, run, ward
@@ -34,9 +35,10 @@ def rounds():
     requests, scales, opened = {}, set(), inprocess._opened
 
     def noting(request, summaries, limits):
-        if header_of(request).step == "learn":
-            requests[kind, learner_request(request).stage] = request
-            scales.add(protection_in(summaries["site"]).noise_scale)
+        for section, its in answered(request, summaries):
+            if header_of(section).step == "learn":
+                requests[kind, learner_request(section).stage] = section
+                scales.add(protection_in(its["site"]).noise_scale)
         return opened(request, summaries, limits)
 
     with pytest.MonkeyPatch.context() as patch:

@@ -22,12 +22,12 @@ def test_the_sparse_stages_counts_have_their_noise_under_a_lax_policy(tmp_path):
 def test_one_sites_impossible_vector_does_not_fail_the_study(monkeypatch):
     opened, random = inprocess._opened, np.random.default_rng(0)
 
-    def spoiled(request, summaries, limits):
-        if request.meta["step"] == "score" and "site_0" in summaries:
+    def spoiled(request, summaries, limits, probes=False):
+        if request.meta["step"] == "score" and "site_0" in summaries and not probes:
             sent = summaries["site_0"]
             words = random.permutation(sent.arrays["sealed"])
             summaries["site_0"] = Message(sent.meta, {**sent.arrays, "sealed": words})
-        return opened(request, summaries, limits)
+        return opened(request, summaries, limits, probes)
 
     monkeypatch.setattr(inprocess, "_opened", spoiled)
     try:

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.exact.message import Message
+from fedeffect.messages.sections import sections_of
 from fedeffect.planning import pooled
 from tests.pooled.hospitals import BINARY, hospitals, width
 
@@ -33,8 +34,9 @@ def test_its_census_asks_everyone_only_if_the_largest_sites_lack_a_subgroup(subg
     asked = []
 
     def noting(ask, sites, *others):
-        if Message.decode(ask.args[0]).meta["step"] == "census":
-            asked.append(len(sites))
+        for section in sections_of(Message.decode(ask.args[0])):
+            if section.request.meta["step"] == "census":
+                asked.append(sum(map(section.asks, sites)))
         return map(ask, sites, *others)
 
     estimate = world.run(BINARY | {"subgroups": {"some": subgroup}}, mapper=noting).estimate

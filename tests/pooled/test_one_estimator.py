@@ -9,6 +9,7 @@ from fedeffect.messages.learner.further import FurtherModels
 from fedeffect.messages.pooled import learner_request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
+from fedeffect.messages.sections import sections_of
 from fedeffect.planning import score_plan
 from tests.estimation.pipeline.test_noise import draft_of
 from tests.estimation.pipeline.wards import known
@@ -106,8 +107,8 @@ def rounds_of_further_models(columns, kind, *others):
     requests = []
 
     def noting(ask, *arguments):
-        if header_of(request := Message.decode(ask.args[0])).fits_others:
-            requests.append(request)
+        sections = sections_of(Message.decode(ask.args[0]))
+        requests.extend(request for request, _ in sections if header_of(request).fits_others)
         return map(ask, *arguments)
 
     run(columns, kind, "other", *others, sites=1, mapper=noting)

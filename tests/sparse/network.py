@@ -93,7 +93,7 @@ def states(sources, limits, seed=0, missing=0.0, sent=lambda request, site, vect
         yield state
         request = state.request
         present = [site for site in sources if rng.random() >= missing]
-        *named, _ = state.batches(tuple((site,) for site in sources))
+        *named, _ = state.batches(lambda _: tuple((site,) for site in sources))
         totals = []
         for batch in (*named, set(sources).difference(*named)):
             sites = tuple(site for site in present if site in batch)
@@ -101,7 +101,7 @@ def states(sources, limits, seed=0, missing=0.0, sent=lambda request, site, vect
                 exact = sum(sent(request, site, answer(request, sources[site], site)) for site in sites)
                 noisy = protected(request.layout, exact, limits, f"{seed} {request.number} {sites}".encode())
                 totals.append(total_of(request.layout, noisy, sites, limits))
-        state = pipeline.advance(state, totals)
+        state = state.advanced(totals, {})
     yield state
 
 

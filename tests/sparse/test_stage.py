@@ -59,10 +59,17 @@ def test_the_score_follows_the_true_one_under_noise_and_absences(tmp_path, missi
     assert abs(score.mean()) < 0.1 and 0.6 < score.std() < 1
 
 
-def test_without_noise_it_reaches_the_pooled_lassos_optimum(tmp_path):
+def test_without_noise_it_stops_next_to_the_pooled_lassos_optimum_which_more_steps_reach(
+    tmp_path, monkeypatch
+):
     sources = sources_of(make(1)[0], tmp_path)
     limits = Limits(min_cell=1)
-    penalty = network.fit(sources, limits, 0).penalty
+    *states, stopped = network.states(sources, limits)
+    monkeypatch.setattr(pipeline, "_LEAST_STEPS", pipeline.MOST_STEPS)
+    optimum = network.fit(sources, limits, 0)
+    assert len(states) <= 7
+    assert np.corrcoef(scores_of(stopped, sources)[0], scores_of(optimum, sources)[0])[0, 1] > 0.995
+    penalty = optimum.penalty
     *_, last = rounds(sources, limits)
     exact = sum(answer(last, source, "") for source in sources.values())
     gradient = total_of(last.layout, exact, (), limits).sums["gradient"][0] / penalty
@@ -137,13 +144,14 @@ def test_a_large_site_with_swapped_arms_is_turned_round_and_costs_no_round(tmp_p
     world, truth = make(9, sizes=(6000, 3000, 2000, 1000))
     sources = sources_of(replace(world, treated=world.treated ^ (world.site == 0)), tmp_path)
     *states, model = network.states(sources, Limits())
-    assert states[-1].request.contrary == ("site0",) and len(states) == 2 + pipeline.STEPS
+    assert states[-1].request.contrary == ("site0",) and sum(state.is_apart for state in states) == 1
     assert np.corrcoef(scores_of(model, sources)[0], truth)[0, 1] > 0.88
 
 
 @pytest.mark.parametrize("first", [0, 1, 2, 6])
 @pytest.mark.parametrize("deviations", [100, 10**6])
-def test_a_site_that_starts_to_send_nonsense_has_no_say(tmp_path, first, deviations):
+def test_a_site_that_starts_to_send_nonsense_has_no_say(tmp_path, first, deviations, monkeypatch):
+    monkeypatch.setattr(pipeline, "_LEAST_STEPS", 6)  # so that a round follows round 6
     world, truth = make(0)
     sources = sources_of(world, tmp_path)
     rng = np.random.default_rng(0)
@@ -154,7 +162,7 @@ def test_a_site_that_starts_to_send_nonsense_has_no_say(tmp_path, first, deviati
         return vector + nonsense * (site == "site2" and request.number >= first)
 
     *states, model = network.states(sources, Limits(), sent=sent)
-    assert states[-1].distrusted == ("site2",) and len(states) <= 3 + pipeline.STEPS
+    assert states[-1].distrusted == ("site2",) and len(states) <= 3 + pipeline.MOST_STEPS
     assert np.corrcoef(scores_of(model, sources)[0], truth)[0, 1] > 0.88
 
 
@@ -163,7 +171,7 @@ def test_sound_sites_are_all_believed(tmp_path, strength):
     world = make(10, sizes=(4000, 1000, 500, 500), strength=strength)[0]
     *states, _ = network.states(sources_of(world, tmp_path), Limits())
     assert not states[-1].request.contrary
-    assert not states[-1].distrusted and len(states) == 2 + pipeline.STEPS
+    assert not states[-1].distrusted and sum(state.is_apart for state in states) == 1
 
 
 @pytest.mark.parametrize("size", [2**12, 2**45])
@@ -178,14 +186,15 @@ def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, 
         if state.steps:
             vector[layout.counts :] += rng.integers(-size, size, layout.size - layout.counts)
         with np.errstate(invalid="raise", divide="raise", over="raise"):
-            state = pipeline.advance(state, [total_of(layout, vector, ("site0",), Limits())])
+            state = state.advanced([total_of(layout, vector, ("site0",), Limits())], {})
     model = SparseModel.of(Message.decode(state.message().encode()))
     assert np.isfinite([*model.centres, *model.scales, model.penalty]).all() and (model.scales > 0).all()
 
 
 def test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound(tmp_path):
+    """Most of the rest is by codes that too few patients have to be listed. One draw leaves 20 to 70%."""
     before = after = 0.0
-    for seed in range(6):
+    for seed in range(48):
         world, truth = make(seed, sizes=(600, 400), strength=0.3, ageing=0.0)
         (tmp_path / str(seed)).mkdir()
         sources = sources_of(world, tmp_path / str(seed))
@@ -193,4 +202,4 @@ def test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound(tmp_pa
         crude = np.column_stack([world.treated, np.eye(2)[world.site]])
         before += np.linalg.lstsq(crude, truth)[0][0]
         after += np.linalg.lstsq(np.column_stack([crude, scores.T]), truth)[0][0]
-    assert abs(after) < before / 3
+    assert abs(after) < 0.44 * before

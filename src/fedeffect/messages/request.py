@@ -25,6 +25,12 @@ SHARED_STEPS = ("profile", "learn")
 MOST_SECTIONS = 4
 
 
+class Room(msgspec.Struct, frozen=True, array_like=True):
+    numbers: Annotated[int, msgspec.Meta(ge=0)]
+    """The described columns that can have quantiles."""
+    level_bytes: Annotated[int, msgspec.Meta(ge=2)]
+
+
 class Varied(msgspec.Struct, frozen=True):
     """All in which one of a round's sections differs from the others: see `sections.py`."""
 
@@ -48,6 +54,8 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """The entries of the study's own columns, as they were when it began."""
     counts_only: bool = False
     """In Profile: the encoding comes from the standing profiles, so no column need be described."""
+    room: Room | None = None
+    """In Profile: how much a summary can describe, where the standing profiles show what will do."""
     dry_run: bool = False
     """In Profile: no round follows, and sites also count their events and each criterion's rows."""
     encoding: Encoding | None = None

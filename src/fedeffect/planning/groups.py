@@ -6,9 +6,10 @@ one cannot steer the models.
 
 from collections.abc import Mapping
 
+from fedeffect.messages.learner.request import LEAST_GROUPS
+
 ROWS_TO_OPEN_ALONE = 5000
 MOST_ALONE = 12
-LEAST_GROUPS = 3  # the fewest that can outvote one
 _LEAST_ARM_ROWS = 60
 """A group should expect so many rows in its smaller arm, or its total may stay under the floor."""
 

@@ -74,6 +74,8 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
         standing = replace(standing, outcome_in_tables=whole.column)
     counts_only = dry_run or standing.columns is not None
     header = Header("profile", question, conventions, dictionary, counts_only=counts_only, dry_run=dry_run)
+    if question.intake.is_mapped and not counts_only:
+        header = replace(header, room=chosen.room(question))
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
 
 
@@ -123,6 +125,8 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
     may_lack_outcomes = any(site.may_lack_outcomes for site in standing.unheard)
     encoding = columns.encoding(header, profiles, may_lack_outcomes, standing.dated)
     encoding = replace(encoding, others=agree_secondary(header, profiles))
-    header = replace(header, conventions=standing.conventions, counts_only=False, encoding=encoding)
+    header = replace(
+        header, conventions=standing.conventions, counts_only=False, room=None, encoding=encoding
+    )
     header = replace(header, source_columns=standing.source_columns)
     return header, sizes

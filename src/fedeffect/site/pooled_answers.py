@@ -44,7 +44,7 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
 from fedeffect.messages.protocol import Limits, NotEstimable
-from fedeffect.messages.request import Header, core_of, header_of, with_header
+from fedeffect.messages.request import Header, core_of, header_of
 from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.messages.score.odds import odds_parts
@@ -165,12 +165,13 @@ def _name(request: Message, cohort: EncodedCohort) -> str:
 
 
 def _site_models(request: Message, cohort: _Rows) -> SiteFit:
-    """Census and Score share one fit."""
-    core = core_of(request)
-    core = with_header(core, replace(header_of(core), step="score", features=0, method=METHOD))
+    """Census and Score share one fit, whatever else they carry."""
+    models, history = SharedModels.of(request), SparseModel.of(request)
+    header = replace(header_of(core_of(request)), step="score", features=0, method=METHOD)
+    core = header.request(models.message() | (history.message() if history else Message()))
     key = sha256(core.encode()), cohort.encoded.coding
     if key not in cohort.fits:
-        cohort.fits[key] = PagedFit(SharedModels.of(request), dataclasses.replace(cohort, fits={}), key)
+        cohort.fits[key] = PagedFit(models, dataclasses.replace(cohort, fits={}), key)
     return cohort.fits[key]
 
 

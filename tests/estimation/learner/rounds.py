@@ -129,7 +129,7 @@ def learn(
         totals = [_opened(request, group, vectors, limits) for group in present if group]
         request_bytes.append(len(request.message().encode()))
         answer_bytes.append(8 * request.layout.size)
-        state = pipeline.advance(state, totals, open_parts)
+        state = state.advanced(totals, open_parts)
     models = SharedModels.of(Message.decode(state.message().encode()))
     return Learned(models, tuple(request_bytes), tuple(answer_bytes))
 

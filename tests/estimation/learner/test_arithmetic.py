@@ -109,7 +109,7 @@ def test_the_solver_nears_the_exact_ridge_solution(rounds):
     totals = [
         request.layout.read(answer(request, cohort).sums, (name,), 0, 0) for name, cohort in sites.items()
     ]
-    solver = pipeline.advance(state, totals, {}).solver
+    solver = state.advanced(totals, {}).solver
     every = replace(requests["multiply"], directions=np.eye(len(solver.ridge)))
     matrix = sum(sums_of(every, cohort)["products"] for cohort in sites.values()) + np.diag(solver.ridge)
     best = np.linalg.solve(matrix, solver.imbalance)

@@ -53,7 +53,7 @@ def first_turn(study, **schedule):
     """The round that follows a search in which every site found faint terms."""
     state = pipeline.begin(study, {f"site {at}": rows for at, rows in enumerate(SIZES)})
     found = proposal(faint_terms(30), state.request.models.columns)
-    state = pipeline.advance(state, [], dict.fromkeys(state.request.speakers, found))
+    state = state.advanced([], dict.fromkeys(state.request.speakers, found))
     models = state.request.models
     deep = replace(models.deep, schedule=msgspec.structs.replace(models.deep.schedule, **schedule))
     return replace(state, request=replace(state.request, models=replace(models, deep=deep)))
@@ -166,9 +166,9 @@ def test_if_no_site_trains_it_the_study_goes_on_without(few_rows):
 def test_a_site_that_misses_its_turn_is_not_asked_for_another(turn):
     weights = Message(arrays={"weights": turn.request.models.deep.weights})
     present = turn.request.speakers[1:]
-    state = pipeline.advance(turn, [], dict.fromkeys(present, weights))
+    state = turn.advanced([], dict.fromkeys(present, weights))
     assert sorted(state.request.speakers) == sorted(present)
-    assert pipeline.advance(state, [], {}).request.stage == "fit"
+    assert state.advanced([], {}).request.stage == "fit"
 
 
 @pytest.mark.parametrize(("link", "digest"), [("logistic", "29ddd8efe294"), ("identity", "332c4de215a2")])
@@ -180,7 +180,7 @@ def test_the_trained_weights_keep_their_bits(link, digest):
     step = first_turn(problem(link), rows=110_000, turns=2)
     for _ in range(2):
         summary = spoken(step.request, site)
-        step = pipeline.advance(step, [], {"site 0": summary})
+        step = step.advanced([], {"site 0": summary})
     assert summary.arrays["weights"].any() and sha256(summary.encode())[:12] == digest
 
 

@@ -85,8 +85,8 @@ def test_a_proposal_that_cannot_be_read_is_left_out(value):
     state = pipeline.begin(problem(), {"a": 12_000, "b": 12_000})
     sound = spoken(state.request, make_site(12_000, 0, rule))
     bad = Message(arrays={**sound.arrays, "terms": np.full_like(sound.arrays["terms"], value)})
-    after = pipeline.advance(state, [], {"a": sound, "b": bad})
-    assert after.waiting == pipeline.advance(state, [], {"a": sound}).waiting
+    after = state.advanced([], {"a": sound, "b": bad})
+    assert after.waiting == state.advanced([], {"a": sound}).waiting
 
 
 @pytest.mark.parametrize("count", [1, 3])

@@ -93,7 +93,7 @@ def test_the_order_of_the_totals_changes_no_bit():
     totals = [
         layout.read(answer(state.request, cohort).sums, (name,), 0, 1) for name, cohort in sites.items()
     ]
-    forward, backward = (pipeline.advance(state, each, {}) for each in (totals, totals[::-1]))
+    forward, backward = (state.advanced(each, {}) for each in (totals, totals[::-1]))
     assert to_message(forward, "state").encode() == to_message(backward, "state").encode()
 
 

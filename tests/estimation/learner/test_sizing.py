@@ -130,10 +130,10 @@ def test_small_sites_adjust_for_a_shape_that_the_panel_never_saw(
     [
         (55_000, math.inf, ["survey", "fit", "imbalance", "multiply"]),
         (55_000, -1.0, ["fit", "fit", "imbalance", "multiply", "multiply"]),
-        (5000, math.inf, ["fit", "fit", "imbalance", "multiply", "multiply"]),
+        (500, math.inf, ["fit", "fit", "imbalance", "multiply"]),
     ],
 )
-def test_only_a_large_study_whose_weak_terms_are_harmless_ends_sooner(monkeypatch, rows, weak_bias, ending):
+def test_only_a_study_whose_weak_terms_are_harmless_ends_sooner(monkeypatch, rows, weak_bias, ending):
     monkeypatch.setattr(pipeline, "_WEAK_BIAS", weak_bias)
     stages = {}
     sites = make_sites([rows] * 4)

@@ -19,9 +19,13 @@ from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.description import Kind
 from fedeffect.messages.cohort.profile_summary import Levels, described_outcomes, shapes
-from fedeffect.messages.protocol import Limits
+from fedeffect.messages.protocol import UNFORESEEN, Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.study.table import Table
+
+_NO_ROOM = (
+    f"Several columns that the site registered as flags have other values in this cohort. {UNFORESEEN}."
+)
 
 
 def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -> Draft:
@@ -44,15 +48,17 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
     levels: Levels = []
     cells, entries = [], 0
     described = () if header.counts_only else question.described
-    medians = []
+    medians, quantiles = [], list[tuple[float, ...]]()
     for index, name in enumerate([*described, *outcomes]):
         workspace.checkpoint()
         values, is_outcome = sample.read(name)[kept], index >= len(described)
         if is_outcome:
             values = as_outcome(values, name)
         column, groups = describe(values, limits, about=[counted_by(question), name, question.derived or {}])
+        if column.cuts and not is_outcome and len(quantiles) == len(arrays["quantiles"]) - len(outcomes):
+            raise NotEstimable(_NO_ROOM)
         arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width
-        arrays["quantiles"][index] = column.cuts or 0
+        quantiles += [column.cuts] * bool(column.cuts)
         arrays["counts"][index] = column.blanks, column.levels.get("1", 0) * (column.kind == Kind.FLAG)
         if column.kind == Kind.TEXT:
             levels += [(index, level, count) for level, count in column.levels.items()]
@@ -62,6 +68,7 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
         entries = max(entries, len(groups))
     if medians:
         arrays["distances"][:] = distances_from(medians, question, table, workspace)
+    arrays["quantiles"].flat[: np.size(quantiles)] = np.ravel(quantiles)
     _pack(levels, arrays["levels"])
     part = PartSize("a column's quantiles or levels", entries, sum(census.rows))
     return Draft(Message({}, arrays), census.cells(limits) | {"levels and bins": cells}, (part,))

@@ -1,6 +1,6 @@
 """The order of the rounds that `messages/learner/further.py` describes, and what is made of their totals.
 
-Any site may be missing from any round. If all are, the regressions stay as they were.
+If every site misses a round, the regressions stay as they were.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -11,6 +11,8 @@ from msgspec import structs
 
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, floats, log
+from fedeffect.exact.message import Message
+from fedeffect.learner.planning.interface import Grouping, Sites
 from fedeffect.learner.planning.newton import KEEP, Quadratic, noise_ridge, positive_factor
 from fedeffect.learner.planning.sizing import Panel
 from fedeffect.learner.planning.stepwise import Stepwise
@@ -50,43 +52,55 @@ _LINKS = {"continuous": "identity", "binary": "logistic", "survival": "log"}
 
 @dataclass(frozen=True, eq=False)
 class State:
-    """A round that is open, and all that the coordinator remembers."""
+    """A `Fitting`. Its count needs no main models, and its screen waits for their coefficients."""
 
     request: Request
     kinds: tuple[OutcomeType, ...]
     asked: tuple[str, ...] | None
     fits: int = 0
     settled: tuple[Regression, ...] = ()
+    awaits_models: bool = False
+
+    @property
+    def so_far(self) -> FurtherModels:
+        return _final(self.settled + self.request.regressions * (self.request.stage == "fit"))
+
+    def given(self, models: SharedModels) -> "State":
+        request = replace(self.request, models=replace(models, balance=np.zeros(0)))
+        return replace(self, request=request, awaits_models=False)
+
+    def batches(self, groups: Grouping) -> tuple[Sites, ...]:
+        return ()
+
+    def advanced(self, totals: Sequence[Total], summaries: Mapping[str, Message]) -> "State | FurtherModels":
+        state, request = self, self.request
+        opened = sorted((each for each in totals if each.sums), key=lambda each: sorted(each.sites))
+        groups = Groups(
+            opened, floats([sum(each.patients.tolist()) for each in opened]), np.ones(len(opened))
+        )
+        if not opened:
+            return self.so_far
+        if request.stage == "count":
+            following = replace(request, stage="screen", regressions=tuple(_needed(state.kinds, groups)))
+            state = replace(state, awaits_models=True)
+        elif request.stage == "screen":
+            following = replace(request, stage="fit", regressions=tuple(_screened(request, groups)))
+        else:
+            steps = [_stepped(each, at, groups) for at, each in enumerate(request.regressions)]
+            is_last = state.fits + 1 == _MOST_FITS
+            settled = (each for each, is_settled in steps if is_settled or is_last)
+            state = replace(state, fits=state.fits + 1, settled=(*state.settled, *settled))
+            moving = (each for each, is_settled in steps if not (is_settled or is_last))
+            following = replace(request, regressions=tuple(moving))
+        return replace(state, request=following) if following.regressions else _final(state.settled)
 
 
 def begin(models: SharedModels, kinds: Sequence[OutcomeType], sizes: Mapping[str, int]) -> State:
     sizes = {site: int(sizes[site]) for site in sorted(sizes) if sizes[site] > 0}
     rows = enough_rows(sum(sizes.values()), models.treated_share) // 4
     panel = Panel.of(models.problem, sizes, min(max(rows, _LEAST_ROWS), _MOST_ROWS))
-    request = Request(
-        "count", replace(models, balance=np.zeros(0)), len(kinds), panel.rows_each(sizes, "fit")
-    )
+    request = Request("count", models, len(kinds), panel.rows_each(sizes, "fit"))
     return State(request, tuple(kinds), panel.sites if len(panel.sites) < len(sizes) else None)
-
-
-def advance(state: State, totals: Sequence[Total]) -> State | FurtherModels:
-    request = state.request
-    opened = sorted((each for each in totals if each.sums), key=lambda each: sorted(each.sites))
-    groups = Groups(opened, floats([sum(each.patients.tolist()) for each in opened]), np.ones(len(opened)))
-    if not opened:
-        return _final(state.settled + request.regressions * (request.stage == "fit"))
-    if request.stage == "count":
-        following = replace(request, stage="screen", regressions=tuple(_needed(state.kinds, groups)))
-    elif request.stage == "screen":
-        following = replace(request, stage="fit", regressions=tuple(_screened(request, groups)))
-    else:
-        steps = [_stepped(each, at, groups) for at, each in enumerate(request.regressions)]
-        is_last = state.fits + 1 == _MOST_FITS
-        settled = (each for each, is_settled in steps if is_settled or is_last)
-        state = replace(state, fits=state.fits + 1, settled=(*state.settled, *settled))
-        moving = (each for each, is_settled in steps if not (is_settled or is_last))
-        following = replace(request, regressions=tuple(moving))
-    return replace(state, request=following) if following.regressions else _final(state.settled)
 
 
 def _final(regressions: tuple[Regression, ...]) -> FurtherModels:

@@ -1,13 +1,13 @@
-"""The order of the learner's rounds. `begin` and `advance` are pure.
+"""The order of the learner's rounds.
 
-    propose     large sites search alone, and send the terms that they find
+    propose     large sites search alone, and send the terms that they find, and perhaps the first fit
     train       where terms cannot follow the models, large sites take turns at a neural network
     fit         a Newton step for every model, which also chooses among the terms on offer
     survey      histograms and a Fourier transform of the pooled residuals, which give the next fit its offers
     imbalance   how far the weights are from balancing the terms and the Fourier features
     multiply    a step of the solver that corrects them
 
-Any site may be missing from any round. If all are, the models stay as they were.
+If every site misses a round, the models stay as they were. journal/fewer-rounds.md has the trials.
 """
 
 import math
@@ -21,6 +21,7 @@ from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.learner.planning import neural_averaging, newton, variation
 from fedeffect.learner.planning.balancing import Solver
+from fedeffect.learner.planning.interface import Grouping, Sites
 from fedeffect.learner.planning.offers import offers_of
 from fedeffect.learner.planning.proposals import merge
 from fedeffect.learner.planning.sizing import Panel
@@ -29,7 +30,7 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.neural_features import Deep, DeepColumns
 from fedeffect.messages.learner.plan import enough_rows
 from fedeffect.messages.learner.regressions import Problem
-from fedeffect.messages.learner.request import Request, Stage
+from fedeffect.messages.learner.request import LEAST_GROUPS, Request, Stage
 from fedeffect.messages.learner.terms import DesignColumns, Term, unpack
 from fedeffect.messages.sums import ARMS, Total
 
@@ -37,7 +38,6 @@ _PROGRESS = 0.15
 """For another cycle to follow, one must gain a term's cost and this times the root of the rows, in
 chi-squared. Terms that gain so little can move the estimate by under a tenth of a standard error."""
 _MOST_ROWS = 3_200_000  # to fit on, over all sites
-_AMPLE_ROWS = 200_000  # on so many, terms that gain little are fitted in one step
 _WEAK_BIAS = 0.8
 """If weak terms remove so many standard errors of bias, the fit takes its most rows."""
 _MOST_PROPOSED, _MOST_SURVEYED = 200, 96  # offers in one fit, whose answers grow as the square of its terms
@@ -46,13 +46,12 @@ _SETTLING: tuple[Stage, ...] = ("fit", "fit")
 _CYCLE: tuple[Stage, ...] = ("survey", "fit")
 _SEARCH = _CYCLE * 5
 _ENDING: tuple[Stage, ...] = ("fit", "imbalance", "multiply", "multiply")
-_QUICK_ENDING: tuple[Stage, ...] = ("imbalance", "multiply")
 _NO_DIRECTIONS = np.zeros((0, 0))
 
 
 @dataclass(frozen=True, eq=False)
 class State:
-    """A round that is open, and all that the coordinator remembers."""
+    """A `Fitting`."""
 
     request: Request
     plan: tuple[Stage, ...]  # the rounds still to come
@@ -67,9 +66,43 @@ class State:
 
     @property
     def asked(self) -> tuple[str, ...] | None:
-        """None is every site, even one whose size is not known."""
         is_sample = len(self.panel.sites) < len(self.sizes)
         return self.request.speakers or (self.panel.sites if is_sample else None)
+
+    @property
+    def settled(self) -> SharedModels | None:
+        """The models, if only the balancing is left."""
+        return self.request.models if self.request.stage in ("imbalance", "multiply") else None
+
+    def batches(self, groups: Grouping) -> tuple[Sites, ...]:
+        return groups(self.request.speakers if self.request.is_first_fit else self.panel.sites)
+
+    def advanced(self, totals: Sequence[Total], summaries: Mapping[str, Message]) -> "State | SharedModels":
+        state, request, models = self, self.request, self.request.models
+        heard = (site for site in sorted(request.speakers) if site in summaries)
+        spoken = {
+            site: summaries[site] for site in heard if np.any(summaries[site].arrays.get("spoke", True))
+        }
+        if request.stage == "train":
+            return _next(*_after_training(state, spoken))
+        groups = _groups(state, totals)
+        if request.stage == "propose":
+            if request.is_first_fit and len(groups.totals) >= LEAST_GROUPS:
+                state, models = _after_fit(state, groups)
+                state = replace(state, plan=state.plan[state.is_fitted :])
+            state, models = _with_proposals(state, models, spoken)
+        elif request.stage == "fit":
+            state, models = _after_fit(state, groups)
+        elif request.stage == "survey" and groups.trusted_rows:
+            state = replace(state, waiting=(*state.waiting, *offers_of(request.survey, groups)))
+            models = variation.tuned(models, models, groups)
+        elif request.stage == "survey":
+            state = replace(state, plan=state.plan[1:])  # the fit of its offers
+        elif request.stage == "imbalance" and groups.trusted_rows:
+            state = replace(state, solver=Solver.of(models, groups.agreeing_on("imbalance")))
+        elif request.stage == "multiply" and groups.trusted_rows and state.solver:
+            state = replace(state, solver=state.solver.given(request.directions, groups))
+        return _next(state, models)
 
 
 def begin(problem: Problem, sizes: Mapping[str, int], treated_share: float = 0.5) -> State:
@@ -83,30 +116,6 @@ def begin(problem: Problem, sizes: Mapping[str, int], treated_share: float = 0.5
     speakers = panel.searching if first == "propose" else ()
     request = Request(first, 0, models, panel.rows_each(sizes, first), speakers, _NO_DIRECTIONS)
     return State(request, tuple(plan), sizes, panel)
-
-
-def advance(state: State, totals: Sequence[Total], open_parts: Mapping[str, Message]) -> State | SharedModels:
-    """The next round, or the final models. `totals` has one for each group that answered, in any order."""
-    request = state.request
-    spoken = {site: open_parts[site] for site in sorted(request.speakers) if site in open_parts}
-    if request.stage == "propose":
-        return _next(*_with_proposals(state, spoken))
-    if request.stage == "train":
-        return _next(*_after_training(state, spoken))
-    groups = _groups(state, totals)
-    models = request.models
-    if request.stage == "fit":
-        state, models = _after_fit(state, groups)
-    elif request.stage == "survey" and groups.trusted_rows:
-        state = replace(state, waiting=(*state.waiting, *offers_of(request.survey, groups)))
-        models = variation.tuned(models, models, groups)
-    elif request.stage == "survey":
-        state = replace(state, plan=state.plan[1:])  # the fit of its offers
-    elif request.stage == "imbalance" and groups.trusted_rows:
-        state = replace(state, solver=Solver.of(models, groups.agreeing_on("imbalance")))
-    elif request.stage == "multiply" and groups.trusted_rows and state.solver:
-        state = replace(state, solver=state.solver.given(request.directions, groups))
-    return _next(state, models)
 
 
 def _next(state: State, models: SharedModels) -> State | SharedModels:
@@ -195,20 +204,19 @@ def _after_fit(state: State, groups: Groups) -> tuple[State, SharedModels]:
 def _plan_after_fit(state: State, step: newton.Step) -> tuple[Stage, ...]:
     """The search ends when a survey's offers gain little. A last fit has no offers, so less noise.
 
-    A large, settled fit needs none, unless its weak terms confound: journal/fitting-panel.md.
+    Unless weak terms confound, a settled fit needs none, and the solver needs only one step.
     """
     has_surveyed = state.plan.count("survey") < _SEARCH.count("survey")
     enough = newton.KEEP + _PROGRESS * math.sqrt(state.request.models.rows)
     if step.gain >= enough or not (state.is_fitted and has_surveyed and "fit" in state.plan):
         return state.plan
-    if step.models.rows >= _AMPLE_ROWS and step.is_settled and step.weak_bias <= _WEAK_BIAS:
-        return _QUICK_ENDING
-    return _ENDING
+    return _ENDING if step.weak_bias > _WEAK_BIAS else _ENDING[step.is_settled : -1]
 
 
-def _with_proposals(state: State, spoken: Mapping[str, Message]) -> tuple[State, SharedModels]:
+def _with_proposals(
+    state: State, models: SharedModels, spoken: Mapping[str, Message]
+) -> tuple[State, SharedModels]:
     """The sites' terms wait until the lines are fitted. They may also show the need for a neural network."""
-    models = state.request.models
     proposals = []
     for part in spoken.values():
         with suppress(ValueError):  # one site's unsound terms must not end the study

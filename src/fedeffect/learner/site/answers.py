@@ -54,7 +54,7 @@ def _sums(request: Request, sample: Sample) -> tuple[Sums, Sums]:
         return {}, {}
     models = request.models
     design = OwnDesign(models)
-    if request.stage == "fit":
+    if request.stage == "fit" or request.is_first_fit:
         fits = fit_own(sample, design, models.coefficients)
         sums = _expansion(sample, models, fits) | _variation(sample, models, fits)
         return sums, _in_expansion(sample, models, fits) | _in_variation(models, fits)

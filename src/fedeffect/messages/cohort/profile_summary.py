@@ -21,7 +21,7 @@ from fedeffect.messages.cohort.description import (
 )
 from fedeffect.messages.layout import MASKED
 from fedeffect.messages.protocol import BadSummary
-from fedeffect.messages.request import Header
+from fedeffect.messages.request import Header, Room
 from fedeffect.study.outcomes import continuous_outcomes
 
 Levels = list[tuple[Count, Level, Count]]
@@ -50,10 +50,12 @@ def described_outcomes(header: Header) -> tuple[str, ...]:
 def shapes(header: Header) -> layout.Shapes:
     """The Profile summary's arrays, in which the last columns are the outcomes.
 
-    `levels` is padded JSON: a list of (column, level, count), commonest first.
+    `levels` is padded JSON: a list of (column, level, count), commonest first. `quantiles` has a row for each
+    number, in their order, and then zeros.
     """
     outcomes = len(described_outcomes(header))
     columns = len(header.question.described) * (not header.counts_only) + max(outcomes, 1)
+    room = Room(0, 2) if header.counts_only else header.room or Room(columns, layout.MOST_ROWS)
     tails: layout.Shapes = {
         "distances": ("int32", (outcomes, *distances.SHAPE)),
         "distance_noise": ("float64", (1,)),
@@ -67,9 +69,9 @@ def shapes(header: Header) -> layout.Shapes:
         "sampled": ("int64", (1,)),
         "kinds": ("uint8", (columns,)),
         "counts": ("int32", (columns, 2)),  # blanks, and ones if it is a flag
-        "quantiles": ("float64", (columns, len(PROBABILITIES))),
+        "quantiles": ("float64", (min(room.numbers + outcomes, columns), len(PROBABILITIES))),
         "spreads": ("float64", (columns,)),
-        "levels": ("uint8", (2 if header.counts_only else 8192 + 96 * columns,)),
+        "levels": ("uint8", (min(room.level_bytes, 8192 + 96 * columns),)),
     }
 
 
@@ -93,17 +95,18 @@ def check(summary: Message) -> None:
         layout.check_range(summary, "distance_noise", 0, layout.MOST_ROWS)
     if "design_doublings" in summary.arrays:
         layout.check_range(summary, "design_doublings", 0, layout.MOST_ROWS.bit_length())
-    columns = len(summary.arrays["kinds"])
+    columns, numbers = len(summary.arrays["kinds"]), np.count_nonzero(summary.arrays["kinds"] == Kind.NUMBER)
+    layout.require(numbers <= len(summary.arrays["quantiles"]), "a number has no quantiles")
     layout.require(all(entry[0] < columns for entry in _unpack(summary)), "a level belongs to no column")
 
 
 def read_profile(summary: Message) -> Profile:
     arrays = summary.arrays
-    patients, columns = int(arrays["sampled"][0]), []
+    patients, columns, quantiles = int(arrays["sampled"][0]), [], iter(arrays["quantiles"].tolist())
     for index, kind in enumerate(map(Kind, arrays["kinds"].tolist())):
         blanks, ones = arrays["counts"][index].tolist()
         column = flag(patients, blanks, ones) if kind == Kind.FLAG else None
-        cuts = tuple(arrays["quantiles"][index].tolist()) if kind == Kind.NUMBER else ()
+        cuts = tuple(next(quantiles)) if kind == Kind.NUMBER else ()
         columns.append(
             column or Description(kind, patients, blanks, {}, cuts, float(arrays["spreads"][index]))
         )

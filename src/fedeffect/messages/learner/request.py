@@ -31,6 +31,8 @@ PROPOSAL = MapCapacity(300, 24, 48, LONGEST_RULE)
 LEADING_ROWS = 400_000
 """Those that a site reads most often: its usual part of a shared fit, and the rows of its bridges."""
 
+LEAST_GROUPS = 3  # the fewest that can outvote one
+
 LARGEST_RESIDUAL = 6.0
 """Huber's threshold, in a model's `residual_scales`, so that no extreme cost steers it or shows in it."""
 
@@ -64,13 +66,18 @@ class Request:
     def of(cls, message: Message) -> "Request":
         return from_message(message, "learner", cls)
 
+    @property
+    def is_first_fit(self) -> bool:
+        """Whether the speakers also send a fit's sums, which they do if they are enough to outvote one."""
+        return self.stage == "propose" and not self.number and len(self.speakers) >= LEAST_GROUPS
+
     @cached_property
     def survey(self) -> Survey:
         return survey_of(self.models, self.number)
 
     @cached_property
     def layout(self) -> Layout:
-        match self.stage:
+        match "fit" if self.is_first_fit else self.stage:
             case "fit":
                 parts = _fit(self.models) + _variation(self.models)
             case "survey":

@@ -17,6 +17,7 @@ from fedeffect.messages.cohort.conventions import Recorded
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.cohort.encoding import Category, Number, SourceColumn
 from fedeffect.messages.cohort.standing import ColumnProfile
+from fedeffect.messages.request import Room
 from fedeffect.planning.cohort import consensus
 from fedeffect.planning.cohort.bound import least_share
 from fedeffect.study.conditions import All, Condition, conjuncts
@@ -30,6 +31,9 @@ journal/standing-encoding.md."""
 
 _MOST_BOUNDED = 16  # the shares are judged at the largest sites only, by judgement, to bound the time
 _MOST_NAMING = 3
+_SPARE_NUMBERS, _SPARE_BYTES, _OPEN_BYTES = 4, 512, 1 << 20
+_ALL, _TELLING = 0.97, 2000
+"""If a text's named levels hold a lesser share of so many patients, a cohort may have many other levels."""
 _CHOICES_KEPT = 8
 """A cache's size: how many studies' choices of sites are remembered."""
 _CHOOSING = threading.Lock()  # several analysts' studies are planned at once
@@ -118,6 +122,26 @@ class RegisteredSites:
             return None
         agreed = [found for name in names if (found := self.agreed(*name))]
         return consensus.AgreedColumns.of(question, agreed) if len(agreed) == len(names) else None
+
+    def room(self, question: Question) -> Room | None:
+        """For the descriptions of a cohort's columns. One that is not known may be a number or a text.
+
+        It is coarse, since Profile is asked again if a site's new table changes it.
+        """
+        numbers, level_bytes = _SPARE_NUMBERS, _SPARE_BYTES
+        for name in question.described:
+            found = self.descriptions(name) if name not in formulas(question) else {}
+            others = (site for at, site in self.sites.items() if at not in found)
+            kinds = {each.kind for each in found.values()} - {Kind.BLANK}
+            is_known = kinds and all(site.columns is not None and name not in site.columns for site in others)
+            numbers += Kind.NUMBER in kinds or not is_known
+            texts = [each for each in found.values() if each.kind == Kind.TEXT]
+            named = {level for each in texts for level in each.levels}
+            shares = (sum(map(each.share, named)) for each in texts if each.filled >= _TELLING)
+            if not is_known or (texts and min(shares, default=0.0) < _ALL):
+                level_bytes += _OPEN_BYTES
+            level_bytes += sum(len(each.encode()) + 20 for each in named)
+        return Room(numbers, 1 << level_bytes.bit_length()) if self.sites else None
 
     def agreed(self, column: str, measured: bool = False) -> consensus.AgreedColumn | None:
         if (column, measured) not in self._agreed:

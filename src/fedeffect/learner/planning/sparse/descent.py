@@ -12,8 +12,8 @@ import numpy as np
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, total
 
-_DAMPING = 3.0
-"""Codes are correlated, so a step by the curvature's plain diagonal overshoots."""
+_FIRST_DAMPING, _DAMPING = 10.0, 3.0
+"""Codes are correlated, so a step by the curvature's plain diagonal overshoots, and the first most of all."""
 _FRACTIONS = np.arange(9) / 8  # of a step, that are tried once its gradients are known
 _INNER_STEPS = 60
 _TINY = 1e-300
@@ -35,11 +35,20 @@ class Descent:
     changes: Floats  # of the gradient, over those
 
     @classmethod
+    def at_zero(cls, gradient: Measured, diagonal: Floats) -> "Descent":
+        none = np.zeros((0, len(diagonal)))
+        return cls(np.zeros_like(diagonal), gradient, diagonal, none, none)
+
+    def probe(self, penalty: float) -> Floats:
+        """A short first step, down the gradient."""
+        values = self.gradient.values
+        return (values.clip(-penalty, penalty) - values) / (_FIRST_DAMPING * self.diagonal)
+
+    @classmethod
     def probed(cls, trial: Floats, gradient: Measured, change: Measured, diagonal: Floats) -> "Descent":
         """At zero, after a first step that served only to learn the curvature."""
         at_zero = Measured(gradient.values - change.values, gradient.variances + change.variances)
-        none = np.zeros((0, len(trial)))
-        return cls(np.zeros_like(trial), at_zero, diagonal, none, none)._taught(trial, change)
+        return cls.at_zero(at_zero, diagonal)._taught(trial, change)
 
     def given(self, trial: Floats, gradient: Measured, change: Measured, penalties: Floats) -> "Descent":
         """After a round at `trial`. It moves only as far towards it as lowers the penalised loss."""

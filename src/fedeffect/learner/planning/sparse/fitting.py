@@ -1,13 +1,17 @@
 """One sparse model's progress through the steps."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats
 from fedeffect.learner.planning.sparse.descent import Descent, Measured
-from fedeffect.learner.planning.sparse.penalty import chosen_penalty
+from fedeffect.learner.planning.sparse.penalty import FEW_ROWS, chosen_penalty
 from fedeffect.learner.planning.trust import Groups
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, Request
@@ -16,6 +20,20 @@ _STRIDE = 5.0  # as a multiple of the usual change in a patient's chance
 _LEAST_STRIDE = 0.125
 _LEAST_INFORMATION = 0.001
 _PROHIBITIVE = 1e6  # a penalty
+_SETTLED, _SETTLED_IF_FEW, _NEGLIGIBLE = 0.03, 0.01, 3.0
+"""A short step's chi-squared, as a share of the score's own, and beyond that. In few rows, further steps
+average the noise, and so let the penalty fall."""
+_OF_CHANCE = 0.15
+"""And in a model of censoring, for each column. Its score is mostly chance's, and need not converge."""
+_STEADY, _UNSEEN = 0.1, 30.0  # a share of the score's chi-squared, and what its noise can add
+_LONGEST_PROBE = 0.5  # in a patient's predictor, were the columns independent
+
+
+class Proposal(NamedTuple):
+    point: Floats
+    stride: float  # of the step to it
+    is_short: bool
+    """Whether that step is so short that it can be the last, and needs no round to check it."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -25,6 +43,7 @@ class Fit:
     rows: float  # the most that have answered one step
     information: float  # of a usual row, on the intercept
     signal: float  # the score's chi-squared, over the rows
+    is_of_censoring: bool
     is_relaxed: bool = False
     """Whether the lasso has chosen its columns. Those then have no penalty, and the rest stay at zero."""
 
@@ -34,16 +53,45 @@ class Fit:
             return np.where(self.descent.at != 0, 0.0, _PROHIBITIVE)
         return np.full(len(self.descent.at), self.penalty)
 
-    def proposal(self) -> tuple[Floats, float]:
-        """The next point to try, and the stride of the step to it."""
+    def proposal(self) -> "Proposal":
         point, curvature = self.descent.proposal(self.penalties)
         usual_change = math.sqrt(max(curvature, 0.0) * self.information)
-        return point, min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
+        stride = min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
+        share = _SETTLED if self.rows >= FEW_ROWS or self.is_of_censoring else _SETTLED_IF_FEW
+        by_chance = _NEGLIGIBLE + _OF_CHANCE * int(np.count_nonzero(point)) * self.is_of_censoring
+        return Proposal(point, stride, curvature < share * self.signal + by_chance / self.rows)
+
+    def is_steady(self, earlier: "Fit") -> bool:
+        """Whether the last step left the propensity's signal alone. It sets the penalty and the optimism."""
+        return (
+            self.is_of_censoring
+            or abs(self.signal - earlier.signal) < _STEADY * self.signal + _UNSEEN / self.rows
+        )
 
     @property
     def optimism(self) -> float:
         """The slope that the score gets on its own rows through chance alone, by Stein's lemma."""
         return int(np.count_nonzero(self.descent.at)) / max(self.signal * self.rows, 1.0)
+
+
+def probes(groups: Groups, fitted: NDArray[np.int32], spread: Floats) -> Iterator[Floats]:
+    """Each model's first step, from the tally. That is only a guess, as no group's sums have been vetted."""
+    rows = groups.trusted_rows
+    gradients, noise = (
+        groups.sum("gradient")[:, fitted] / rows,
+        groups.noise("gradient")[:, fitted] / (rows * rows),
+    )
+    for m, information in enumerate(groups.sum("information")[:, 0] / rows):
+        descent = Descent.at_zero(
+            Measured(gradients[m], noise[m]), max(information, _LEAST_INFORMATION) * spread
+        )
+        probe = descent.probe(chosen_penalty(descent, rows, _share(groups, m), None))
+        yield probe / max(math.sqrt(linalg.dot(probe * probe, spread)) / _LONGEST_PROBE, 1.0)
+
+
+def _share(groups: Groups, place: int) -> float:
+    """Of the rows that a model reads."""
+    return (1.0, 1 - groups.treated_share, groups.treated_share)[place]
 
 
 def stepped(earlier: Fit | None, request: Request, m: int, groups: Groups, spread: Floats) -> Fit:
@@ -71,6 +119,8 @@ def stepped(earlier: Fit | None, request: Request, m: int, groups: Groups, sprea
         descent = descent.given(trial, gradient, change, earlier.penalties)
         if earlier.is_relaxed:
             return replace(earlier, descent=descent, rows=rows, information=information, signal=signal)
-    share = (1.0, 1 - groups.treated_share, groups.treated_share)[m]
-    penalty = chosen_penalty(descent, rows, share, signal if earlier and m == TREATMENT else None)
-    return Fit(descent, penalty, rows, information, signal)
+    place = request.moving[m]
+    penalty = chosen_penalty(
+        descent, rows, _share(groups, place), signal if earlier and place == TREATMENT else None
+    )
+    return Fit(descent, penalty, rows, information, signal, place != TREATMENT)

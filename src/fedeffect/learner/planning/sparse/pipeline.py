@@ -1,6 +1,6 @@
-"""The order of the sparse stage's rounds. `begin` and `advance` are pure.
+"""The order of the sparse stage's rounds. Each model stops when it has converged.
 
-Any site may be missing from any round. If no total opens, the round is asked again, a few times at most.
+If no total opens, the round is asked again, a few times at most.
 """
 
 from collections.abc import Mapping, Sequence
@@ -10,8 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.message import Message
+from fedeffect.learner.planning.interface import Grouping, Sites
 from fedeffect.learner.planning.sparse import vetting
-from fedeffect.learner.planning.sparse.fitting import Fit, stepped
+from fedeffect.learner.planning.sparse.fitting import Fit, Proposal, probes, stepped
 from fedeffect.learner.planning.sparse.penalty import FEW_ROWS, SMALL_ROWS
 from fedeffect.learner.planning.trust import Groups
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
@@ -25,7 +27,7 @@ from fedeffect.messages.learner.sparse.request import (
 )
 from fedeffect.messages.sums import Total
 
-STEPS, _SMALL_STEPS = 10, 5
+_LEAST_STEPS, MOST_STEPS, _SMALL_STEPS = 3, 9, 5
 _MOST_LOST = 3  # rounds in which no total opened
 _LEAST_PATIENTS = 11
 _SURE = 4.0
@@ -35,14 +37,13 @@ _MOST_COLUMNS = 1 << 15
 _ROWS_EACH = 4
 """A column is fitted for so many rows at most, since the noise's variance is columns / rows of
 sampling's. Twice as many are checked for balance."""
-_PROBE = 0.25  # what the first step adds to a usual patient's predictor
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
 
 
 @dataclass(frozen=True, eq=False)
 class State:
-    """A round that is open, and all that the coordinator remembers."""
+    """A `Fitting`."""
 
     request: Request
     model: SparseModel  # so far
@@ -54,12 +55,41 @@ class State:
     is_apart: bool = False  # this round's groups of sites are opened singly, to be compared
     distrusted: tuple[str, ...] = ()
 
-    def batches(self, groups: tuple[tuple[str, ...], ...]) -> tuple[tuple[str, ...], ...]:
-        """Whose sums are opened together, given the study's groups. The last takes any site not named."""
+    @property
+    def asked(self) -> None:
+        return None
+
+    def batches(self, groups: Grouping) -> tuple[Sites, ...]:
         if self.is_apart:
-            trusted = (tuple(site for site in group if site not in self.distrusted) for group in groups)
+            trusted = (tuple(site for site in group if site not in self.distrusted) for group in groups(None))
             return self.distrusted, *trusted
         return self.distrusted, ()
+
+    def advanced(self, totals: Sequence[Total], summaries: Mapping[str, Message]) -> "State | SparseModel":
+        request = replace(self.request, number=self.request.number + 1)
+        state = replace(self, request=request)
+        opened = [each for each in totals if each.sums and set(each.sites).isdisjoint(state.distrusted)]
+        opened.sort(key=lambda each: sorted(each.sites))
+        doubted = {
+            site for each in opened if vetting.is_impossible(request, each, state.rows) for site in each.sites
+        }
+        if doubted and not state.is_apart:
+            return replace(state, is_apart=True)
+        state = replace(state, is_apart=False, distrusted=(*state.distrusted, *sorted(doubted)))
+        opened = [each for each in opened if doubted.isdisjoint(each.sites)]
+        if request.asks_leanings and opened:
+            assert state.spread is not None
+            contrary = vetting.contrary(opened, state.spread)
+            state = replace(state, request=replace(request, asks_leanings=False, contrary=contrary))
+            opened = [each for each in opened if each.sites[0] not in contrary]
+        if not opened:
+            return state.model if state.lost + 1 == _MOST_LOST else replace(state, lost=state.lost + 1)
+        groups = Groups(opened, floats([total(each.patients) for each in opened]), np.ones(len(opened)))
+        if request.stage == "count":
+            return _after_count(state, groups)
+        if request.stage == "tally":
+            return _after_tally(state, groups)
+        return _after_step(state, groups)
 
 
 def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
@@ -70,34 +100,6 @@ def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
     histories = Histories(bits, none, windows)
     request = Request("count", 0, problem, histories, none, none, np.zeros((0, 2, 0), np.int16))
     return State(request, _unfitted(request, none, none))
-
-
-def advance(state: State, totals: Sequence[Total]) -> State | SparseModel:
-    """The next round, or the final model. `totals` has one for each batch that answered, in any order."""
-    request = replace(state.request, number=state.request.number + 1)
-    state = replace(state, request=request)
-    opened = [each for each in totals if each.sums and set(each.sites).isdisjoint(state.distrusted)]
-    opened.sort(key=lambda each: sorted(each.sites))
-    doubted = {
-        site for each in opened if vetting.is_impossible(request, each, state.rows) for site in each.sites
-    }
-    if doubted and not state.is_apart:
-        return replace(state, is_apart=True)
-    state = replace(state, is_apart=False, distrusted=(*state.distrusted, *sorted(doubted)))
-    opened = [each for each in opened if doubted.isdisjoint(each.sites)]
-    if request.asks_leanings and opened:
-        assert state.spread is not None
-        contrary = vetting.contrary(opened, state.spread)
-        state = replace(state, request=replace(request, asks_leanings=False, contrary=contrary))
-        opened = [each for each in opened if each.sites[0] not in contrary]
-    if not opened:
-        return state.model if state.lost + 1 == _MOST_LOST else replace(state, lost=state.lost + 1)
-    groups = Groups(opened, floats([total(each.patients) for each in opened]), np.ones(len(opened)))
-    if request.stage == "count":
-        return _after_count(state, groups)
-    if request.stage == "tally":
-        return _after_tally(state, groups)
-    return _after_step(state, groups)
 
 
 def _after_count(state: State, groups: Groups) -> State | SparseModel:
@@ -118,7 +120,6 @@ def _after_count(state: State, groups: Groups) -> State | SparseModel:
 
 
 def _after_tally(state: State, groups: Groups) -> State | SparseModel:
-    """The first step is a small one in every column, since sick patients have more of every code."""
     request = state.request
     rows = groups.trusted_rows
     width = request.histories.width
@@ -126,37 +127,48 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
     least = _LEAST_PATIENTS + 2 * np.sqrt(groups.noise("patients"))
     shares = _in_units(patients / rows) * (patients >= least)
     checked = _greatest(patients[:width], shares[:width] > 0, min(_MOST_COLUMNS, 2 * int(rows) // _ROWS_EACH))
-    model = _with_scales(_unfitted(request, checked, shares[checked]), slice(-1, None), groups)
+    model = _with_scales(_unfitted(request, checked, shares[checked]), [-1], groups)
     spread = groups.sum("spread")
     is_varied = (shares > 0) & (spread >= least)
     fitted = _greatest(spread, is_varied, min(_MOST_COLUMNS, int(rows) // _ROWS_EACH))
     if not (fitted < width).any():
         return model
-    probe = (fitted < width) * _PROBE / total(shares[fitted] * SHARE_UNIT)
-    coefficients = _coefficients(0 * probe, np.ceil(probe / COEFFICIENT_UNIT) * COEFFICIENT_UNIT)
-    count = len(model.coefficients)
+    spread = spread[fitted] / rows
+    pairs = np.array([_coefficients(0 * probe, probe) for probe in probes(groups, fitted, spread)])
     request = replace(request, stage="step", fitted=fitted, shares=shares[fitted], asks_leanings=True)
-    request = replace(request, coefficients=np.array([coefficients] * count), strides=(1.0,) * count)
-    return replace(
-        state, request=request, model=model, rows=rows, spread=spread[fitted] / rows, is_apart=True
-    )
+    request = replace(request, coefficients=pairs, strides=(1.0,) * len(pairs))
+    return replace(state, request=request, model=model, rows=rows, spread=spread, is_apart=True)
 
 
 def _after_step(state: State, groups: Groups) -> State | SparseModel:
     assert state.spread is not None
-    request = state.request
-    earlier = state.fits or [None] * len(request.strides)
-    fits = tuple(stepped(fit, request, m, groups, state.spread) for m, fit in enumerate(earlier))
-    model = _with_scales(_with_fits(state.model, request, fits), slice(-1), groups)
-    left = (_SMALL_STEPS if state.rows < SMALL_ROWS else STEPS) - state.steps - 1
-    if not left:
+    request, steps, fits = state.request, state.steps + 1, dict(enumerate(state.fits))
+    model = _with_scales(state.model, request.moving, groups)
+    left = (_SMALL_STEPS if state.rows < SMALL_ROWS else MOST_STEPS) - steps
+    moving: dict[int, Proposal] = {}
+    for m, place in enumerate(request.moving):
+        fit = stepped(fits.get(place), request, m, groups, state.spread)
+        if not fit.is_relaxed:
+            proposal = fit.proposal()
+            has_converged = steps >= _LEAST_STEPS and proposal.is_short and fit.is_steady(fits[place])
+            # In more rows, shrinkage leaves too little bias to matter.
+            if place == TREATMENT and state.rows < FEW_ROWS and (has_converged or left == 1):
+                fit = replace(fit, is_relaxed=True)
+                moving[place] = fit.proposal()
+            elif has_converged:
+                fit = replace(fit, descent=replace(fit.descent, at=proposal.point))
+            elif left:
+                moving[place] = proposal
+        fits[place] = fit
+        model = _with_fit(model, request, m, fit)
+    if not moving:
         return model
-    if left == 1 and state.rows < FEW_ROWS:  # in more rows, shrinkage leaves too little bias to matter
-        fits = tuple(replace(fit, is_relaxed=m == TREATMENT) for m, fit in enumerate(fits))
-    points, strides = zip(*(fit.proposal() for fit in fits), strict=True)
-    pairs = [_coefficients(fit.descent.at, point) for fit, point in zip(fits, points, strict=True)]
-    request = replace(request, coefficients=np.array(pairs), strides=strides)
-    return replace(state, request=request, model=model, steps=state.steps + 1, fits=fits)
+    pairs = [_coefficients(fits[place].descent.at, each.point) for place, each in moving.items()]
+    request = replace(
+        request, coefficients=np.array(pairs), strides=tuple(each.stride for each in moving.values())
+    )
+    request = replace(request, settled=tuple(place for place in fits if place not in moving))
+    return replace(state, request=request, model=model, steps=steps, fits=tuple(fits.values()))
 
 
 def _greatest(values: Floats, eligible: NDArray[np.bool_], most: int) -> NDArray[np.int32]:
@@ -181,23 +193,29 @@ def _unfitted(request: Request, checked: NDArray[np.int32], shares: NDArray[np.i
     )
 
 
-def _with_fits(model: SparseModel, request: Request, fits: Sequence[Fit]) -> SparseModel:
-    """The bands' coefficients are left out, since the dense learner fits their covariates itself."""
-    coefficients = np.zeros_like(model.coefficients)
-    of_history = slice(request.history_columns)
-    coefficients[:, request.fitted[of_history]] = _coefficients(*(fit.descent.at[of_history] for fit in fits))
-    propensity = fits[TREATMENT]
+def _with_fit(model: SparseModel, request: Request, m: int, fit: Fit) -> SparseModel:
+    """The bands' coefficients are left out, since the dense learner fits their covariates itself.
+
+    The score's centre was measured at the point that the round tried, and moves with the coefficients.
+    """
+    place, of_history = request.moving[m], slice(request.history_columns)
+    coefficients, centres = model.coefficients.copy(), model.centres.copy()
+    coefficients[place, request.fitted[of_history]] = _coefficients(fit.descent.at[of_history])[0]
+    moved = fit.descent.at - request.coefficients[m, 1] * COEFFICIENT_UNIT
+    centres[place] += total((moved * request.shares * SHARE_UNIT)[of_history])
+    model = replace(model, coefficients=coefficients, centres=centres)
+    if place != TREATMENT:
+        return model
     return replace(
         model,
-        coefficients=coefficients,
-        penalty=propensity.penalty * propensity.rows,
-        information=propensity.information * propensity.rows,
-        optimism=propensity.optimism,
-        is_small=propensity.rows < SMALL_ROWS,
+        penalty=fit.penalty * fit.rows,
+        information=fit.information * fit.rows,
+        optimism=fit.optimism,
+        is_small=fit.rows < SMALL_ROWS,
     )
 
 
-def _with_scales(model: SparseModel, places: slice, groups: Groups) -> SparseModel:
+def _with_scales(model: SparseModel, places: list[int], groups: Groups) -> SparseModel:
     """With the centres and scales of the scores, or of the breadth, from this round's moments."""
     means, mean_squares = groups.sum("moments").T / groups.trusted_rows
     doubts = np.sqrt(groups.noise("moments")[:, 1]) / groups.trusted_rows

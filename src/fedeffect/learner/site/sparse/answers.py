@@ -46,38 +46,15 @@ def _of_page(request: Request, source: CohortHistory, site: str) -> Sums:
     if request.stage == "count":
         sums = {"cells": floats(source.patients(rows, request.histories.bits))}
     elif request.stage == "tally":
-        sums = _tally(request, source, rows)
+        sums = _tally(request, _Design.of(request, source, rows), sample)
     else:
         sums = _step(request, _Design.of(request, source, rows), sample, site in request.contrary)
     return sums | {"arms": floats(sample.patients)}
 
 
-def _columns(request: Request, source: CohortHistory, flags: SparseFlags, span: blocks.Span) -> SparseFlags:
-    return with_bands(flags, source.cohort.read(*span).codes, request.problem.covariates, request.fitted)
-
-
 def _moments(values: Floats) -> Floats:
     held = values.clip(-MOST_SCORE, MOST_SCORE)
     return total(np.array([held, held * held]))
-
-
-def _tally(request: Request, source: CohortHistory, rows: int) -> Sums:
-    def of_block(start: int, stop: int) -> tuple[Whole, Floats, Floats]:
-        flags = source.flags(start, stop, request.histories)
-        columns = _columns(request, source, flags, (start, stop))
-        weights = np.floor(discretion(columns, request.noise) * _ONE)
-        return columns.column_sums(weights), weights, breadth(flags)
-
-    counts = np.zeros(len(request.fitted), np.int64)
-    weight = 0
-    breadths = []
-    for sums, weights, block_breadth in blocks.each_block(of_block, spans(rows), source.cohort.workspace):
-        counts += sums
-        weight += int(total(weights))
-        breadths.append(block_breadth)
-    patients = counts / _ONE
-    spread = patients * (1 - counts / weight)
-    return {"patients": patients, "spread": spread, "moments": _moments(np.concatenate(breadths))[None]}
 
 
 @dataclass(frozen=True)
@@ -93,7 +70,9 @@ class _Design:
     def of(cls, request: Request, source: CohortHistory, rows: int) -> "_Design":
         def fields(start: int, stop: int) -> Fields:
             flags = source.flags(start, stop, request.histories)
-            fitted = _columns(request, source, flags, (start, stop))
+            fitted = with_bands(
+                flags, source.cohort.read(start, stop).codes, request.problem.covariates, request.fitted
+            )
             columns = fitted.columns.astype(np.min_scalar_type(fitted.width))
             return [
                 fitted.starts[None],
@@ -102,7 +81,8 @@ class _Design:
                 breadth(flags)[None],
             ]
 
-        key = replace(request, number=0, coefficients=request.coefficients[:0], strides=()).message()
+        asked = request.problem, request.histories, request.fitted, request.shares
+        key = Request(request.stage, 0, *asked, request.coefficients[:0, :0, :0]).message()
         return cls(source.kept(key, rows, fields), spans(rows), len(request.fitted), source.cohort.workspace)
 
     def each(self, work: Callable[[SparseFlags, slice], Result]) -> Iterator[Result]:
@@ -127,6 +107,19 @@ class _Design:
         return sum(sums, next(sums)) / _ONE
 
 
+def _tally(request: Request, design: _Design, sample: Sample) -> Sums:
+    weights, nothing = design.by_row(_WEIGHTS), np.zeros((len(request.moving), sample.rows))
+    residuals, _, information = _residuals(request, design, sample, False, None, nothing, nothing)
+    patients, *gradient = design.column_sums(np.vstack([np.ones(sample.rows), residuals]) * weights)
+    return {
+        "patients": patients,
+        "spread": patients * (1 - patients / total(weights)),
+        "gradient": floats(gradient),
+        "information": information,
+        "moments": _moments(design.by_row(_BREADTH))[None],
+    }
+
+
 def _step(request: Request, design: _Design, sample: Sample, is_contrary: bool) -> Sums:
     earlier, latest = request.coefficients.astype(np.int64).transpose(1, 0, 2)
     of_history = latest * (np.arange(design.width) < request.history_columns)
@@ -134,14 +127,37 @@ def _step(request: Request, design: _Design, sample: Sample, is_contrary: bool) 
         design.row_sums(np.vstack([earlier, latest, of_history])) * COEFFICIENT_UNIT
     )
     before, after, scores = np.split(predictors, 3)
+    residuals, changes, information = _residuals(request, design, sample, is_contrary, before, after, scores)
+    gradient, changed = np.split(
+        design.column_sums(np.vstack([residuals, changes]) * design.by_row(_WEIGHTS)), 2
+    )
+    moments = floats([_moments(score) for score in scores])
+    sums = {"gradient": gradient, "change": changed, "information": information, "moments": moments}
+    if request.asks_leanings:
+        treated, columns = (
+            sample.labels[TREATMENT],
+            own_columns(sample, request.problem, design.by_row(_BREADTH)),
+        )
+        sums["leanings"] = columns.sums(treated[None] - total(treated) / len(treated))[0, 1:]
+    return sums
+
+
+def _residuals(
+    request: Request,
+    design: _Design,
+    sample: Sample,
+    is_contrary: bool,
+    before: Floats | None,
+    after: Floats,
+    scores: Floats,
+) -> tuple[Floats, Floats, Floats]:
+    """For each model: its rows' residuals after the step, their changes over it, and its information."""
     weights = design.by_row(_WEIGHTS)
     columns = own_columns(sample, request.problem, design.by_row(_BREADTH))
-    residuals = np.zeros_like(scores)
-    changes = np.zeros_like(scores)
-    information = np.zeros((len(scores), 2))
-    for m, model in enumerate(sparse_models(request.problem)):
-        target = target_of(sample, model)
-        if is_contrary and model == TREATMENT:
+    residuals, changes, information = np.zeros_like(scores), np.zeros_like(scores), np.zeros((len(scores), 2))
+    for m, place in enumerate(request.moving):
+        target = target_of(sample, sparse_models(request.problem)[place])
+        if is_contrary and place == TREATMENT:
             target = replace(target, labels=1 - target.labels)
         rows = target.rows
         if not len(rows):
@@ -149,13 +165,8 @@ def _step(request: Request, design: _Design, sample: Sample, is_contrary: bool) 
         own = OwnLines.of(columns, target, weights)
         chances = own.chances(after[m, rows])
         residuals[m, rows] = target.worth * (chances - target.labels)
-        change = target.worth * (chances - own.chances(before[m, rows]))
-        changes[m, rows] = change.clip(-request.strides[m], request.strides[m])
+        if before is not None:
+            change = target.worth * (chances - own.chances(before[m, rows]))
+            changes[m, rows] = change.clip(-request.strides[m], request.strides[m])
         information[m] = own.information(scores[m, rows], chances)
-    gradient, changed = np.split(design.column_sums(np.vstack([residuals, changes]) * weights), 2)
-    moments = floats([_moments(score) for score in scores])
-    sums = {"gradient": gradient, "change": changed, "information": information, "moments": moments}
-    if request.asks_leanings:
-        treated = sample.labels[TREATMENT]
-        sums["leanings"] = columns.sums(treated[None] - total(treated) / len(treated))[0, 1:]
-    return sums
+    return residuals, changes, information

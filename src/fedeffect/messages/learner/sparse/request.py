@@ -1,7 +1,7 @@
 """A round of the sparse stage, and the sums that answer it. journal/sparse-covariates.md has the design.
 
 count   the patients in each cell of a hash of the concepts, which fixes the flags
-tally   how common each column is, and how much it varies within sites
+tally   how common each column is, and how much it varies within sites, and each model's gradient at zero
 step    the gradient of each model's loss, and its change over the last step
 """
 
@@ -9,16 +9,17 @@ from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.regressions import CENSORED, TREATMENT, Problem
+from fedeffect.messages.learner.request import narrow_part
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.messages.score.sealed import part
-from fedeffect.messages.sums import COUNT_NOISE, COUNT_UNIT, Layout, Part
+from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
 from fedeffect.support.caching import cached_property
 
 Stage = Literal["count", "tally", "step"]
@@ -57,6 +58,8 @@ class Request:
     """Whether the step also asks how treatment follows each dense column and the breadth."""
     contrary: tuple[str, ...] = ()
     """The sites that choose treatment the other way round. They fit the chance of being a control."""
+    settled: tuple[int, ...] = ()
+    """The places of the `sparse_models` that have converged. The other fields leave them out."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -64,6 +67,10 @@ class Request:
     @classmethod
     def of(cls, message: Message) -> "Request | None":
         return from_message(message, _KEY, cls) if _KEY in message.meta else None
+
+    @property
+    def moving(self) -> list[int]:
+        return [at for at in range(len(sparse_models(self.problem))) if at not in self.settled]
 
     @property
     def history_columns(self) -> int:
@@ -78,18 +85,24 @@ class Request:
     @cached_property
     def layout(self) -> Layout:
         if self.stage == "count":
-            return Layout((Part("cells", (1 << self.histories.bits,), COUNT_UNIT, CELL_NOISE),))
+            return Layout((narrow_part("cells", (1 << self.histories.bits,), CELL_NOISE),))
+        models = len(self.moving)
         moments = [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4]
-        if self.stage == "tally":
-            return Layout(
-                (part("patients", self.noise), part("spread", self.noise), part("moments", [moments]))
-            )
-        models = len(self.strides)
-        gradient = part("gradient", [self.noise] * models)
-        change = part("change", np.outer(self.strides, self.noise))
         information = part("information", [[COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
-        parts = [gradient, change, information, part("moments", [moments] * models)]
+        parts = [self._by_column("gradient", [self.noise] * models), information]
+        if self.stage == "tally":
+            counts = self._by_column("patients", self.noise), self._by_column("spread", self.noise)
+            return Layout((*parts, *counts, part("moments", [moments])))
+        parts += [
+            self._by_column("change", np.outer(self.strides, self.noise)),
+            part("moments", [moments] * models),
+        ]
         if self.asks_leanings:
             lines = DesignColumns(self.problem.covariates).treatment + 1
             parts.append(part("leanings", np.full(lines, COUNT_NOISE * np.sqrt(lines))))
         return Layout(tuple(parts))
+
+    def _by_column(self, name: str, noise: ArrayLike) -> Part:
+        """A common column's noise grows as the root of their number, so these units hold 16 million."""
+        bits = min(max((len(self.fitted).bit_length() + 9) // 2, 6), 10)
+        return narrow_part(name, np.shape(noise), floats(noise), bits)
