@@ -189,6 +189,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [baseline-risks](baseline-risks.md) | Hospitals whose baseline risks differ |
 | [heavy-loss](heavy-loss.md) | A secondary outcome under heavy loss to follow-up |
 | [many-machines](many-machines.md) | What only separate machines could show |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a study at full size, beside the hardware's limit |
 | [overload](overload.md) | Coordinators under a long queue |
 | [release-0.5.0](release-0.5.0.md) | What release 0.5.0 met and missed |
 | [release-check-of-0.5.0](release-check-of-0.5.0.md) | The check of release 0.5.0 |

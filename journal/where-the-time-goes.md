@@ -7,3 +7,61 @@ at 40 hospitals and 60M patients, under the benchmark's faults, and at 1,000 sit
 
 One machine cannot say. The OMOP tables take 75 GB and their stores as much again, and sites that share cores with the coordinators measure each other.
 The smallest networks that answer it are those of [the earlier runs](many-machines.md): three coordinators and a client, with ten machines of OMOP sites or twelve of light ones, each with eight cores.
+
+## How it is measured
+
+`python -m benchmarks.speed.timeline RESULTS` makes the tables from the nodes' logs. Each site logs when it began an answer, how long it computed and how long it sent.
+The OMOP trial also samples the state of every node's threads 20 times a second, which tells computing from waiting for a disk, a lock or a fault.
+A study is timed from submission to its first version. A phase's times are sums over its rounds: when half, 90% and the last of the answering sites had been heard,
+when the coordinator stopped waiting for the absent ones, and when it had written the next stage.
+
+The machines were virtual AMD EPYCs without AVX-512. A loop of Python took from 5.4 to 10.1 ms on them, and the largest hospital drew the slowest. Their clocks agree within tens of milliseconds.
+Sites were 40 ms from the coordinators, with 100 Mbit/s a machine and 300 in all, through tunnels that use the machines' cores. Each figure is from one run.
+
+## Before the streams, the store and the kernels
+
+This is commit `cbff8942`. The OMOP trial was the benchmark's hour, with three sites down, two slow and a coordinator killed. After about 27 minutes a machine with five hospitals was lost for good,
+with its logs, so we stopped at 40. The table has the nine studies that had published by our last whole copy of the logs, which leaves out the slower ones that were then pending.
+The 1,000 sites were light ones, with 10M rows in all and no sampling of threads.
+
+| | 40 OMOP sites, 60M patients, faults | 1,000 sites, one study | 1,000 sites, 800 queued |
+|---|--:|--:|--:|
+| Studies | 9 | 3 | 19 |
+| **Took, s: median (range)** | **208 (166-651)** | **27 (26-30)** | 291 (203-421); **about 250 an hour** |
+| **The limit** | **14**, or the rule's wait, which was 120 for most | **3.3** | **1,270 an hour** |
+| Rounds; MB sent up | 28; 470 | 12; 104 | 12; 106 |
+| *Mean s until: half; 90%; last; waits no more; next stage* | | | |
+| Admission | 0.1 | 0.4 | 151 |
+| Profile, with compiling | 11; 36; 72; 85; 85 | 1.4; 1.7; 1.9; 3.3; 5.2 | 16; 22; 28; 29; 34 |
+| Learn | 24; 37; 55; 60; 76 | 4.9; 6.4; 6.9; 7.0; 10.8 | 26; 45; 55; 56; 79 |
+| Census | 1.0; 2.0; 4.5; 13; 14 | 0.4; 0.6; 0.7; 0.7; 1.0 | 2.1; 3.0; 4.6; 4.6; 6.0 |
+| Score | 3.3; 8.2; 122; 122; 125 | 1.9; 2.9; 4.1; 4.1; 10.4 | 3.5; 5.0; 7.6; 7.8; 20 |
+| **The long tail,** from 90% to the last, s | **170** | 2.0 | 20 |
+| One site's answer to one round, s: typical; slowest 1% | 0.8; 25 | 1.4; 3.3 | 3.2; 62 |
+| An analyst's read, ms: typical; slowest 1% | Not measured | 13; 131 | 115; 1,232 |
+| *Sites' time up to the 90%* | | | |
+| Computing | 22% | 30% | 4% |
+| Sending | 14% | 22% | 27% |
+| On disk | 0% | Not measured | Not measured |
+| Waiting for other sites | 48% | 27% | 28% |
+| Waiting for the request | 7% | 10% | 39% |
+| Behind other work; on a lock or timer; stopped by a fault | 5%; 2%; 3% | 11% | 3% |
+| *Why the last was last, by the tail's length* | | | |
+| A fault: frozen, crashed or slowed | 63% | Left behind, so never last | The same |
+| More work, or a slower machine | 20% | 62% | 17% |
+| Behind other studies | 14% | 9% | 2% |
+| Waiting for the coordinator, or sending to it | 3% | 29% | 80% |
+
+**The limits.** For OMOP, the 470 MB take 12.5 s on the links, and 28 round trips 1.1 s. The largest site must pass once over 2.5 billion events, which is 10 GB at 26 GB/s, or 0.4 s.
+Its kernels need 0.1 s on eight cores, by the floors that were measured on 0.6.0 for a cohort of 67,000, scaled to 113,000. So the limit is nearly all bytes, and falls if fewer are sent.
+At 1,000 sites, 104 MB take 2.8 s and 12 round trips 0.5 s. A queue can at best keep the links full.
+
+All 12 OMOP studies that published before we stopped passed their audits, and 95.8% of their 960 differences covered. They waited 155 s beyond their rule at the median, and 433 s at worst.
+At 1,000 sites all 40 bundles audited, 20 of 21 intervals covered, and no read was stale. Two more studies failed, since about 240 sites that lack a lab were set aside as confounded, and the rule needed 80%.
+
+### What it says
+
+- **OMOP is a tail, and the tail is a slow site's work.** Four hospitals of the largest seven were last for 84% of it. A fault multiplies whatever a site has to do, and its rows cannot be moved or repeated elsewhere. So it must have less to do: compiling took the largest 19 to 97 s, and Score up to 20 s when it was well.
+- **Learn is bytes.** Sites computed for 6% of it and sent for 35%. We had expected the number of rounds to matter most, and the sparse steps' kernels next. The kernels hardly matter here.
+- **At 1,000 sites the coordinator is the wait.** It spent 12 of one study's 28 s closing rounds, half of that on Score. Behind a queue the sites computed for 4% of the time. Each event loop took 16 core-seconds a study, counting those still pending, and memory reached 1.8 GiB.
+- **Virtual time had hidden two stalls.** It gave a median of 6 s beyond the rule, for the 155 s here. Three studies of a rare pair of drugs never left Profile, though 87% of the patients had answered and one rule needed 70%. And three of the first 15 studies were planned again for their size, where the model had 4 of 480.
