@@ -272,7 +272,7 @@ def test_a_compilation_keeps_its_store_through_a_refresh(site, monkeypatch):
     def refreshing(*arguments, find_patients=compiler.find_patients):
         monkeypatch.setattr(compiler, "find_patients", find_patients)
         site.refresh()
-        assert site.stores() == 2
+        assert not site.node.loader.prune([]) and site.stores() == 2
         return find_patients(*arguments)
 
     document = random_study(site.draw, "on treatment")

@@ -18,6 +18,7 @@ from fedeffect.console.wording import count, plural
 from fedeffect.site import operator, serve, without_pandas
 from fedeffect.site.access.coordinators import Coordinators, Seating
 from fedeffect.site.home import SiteHome
+from fedeffect.support import heap
 
 _SEVERITY_STYLES = {"error": "bold red", "warning": "yellow", "note": "dim"}
 _NOT_TOLD = "The network has NOT been told. Leave the node running until it is, or run this command again."
@@ -66,6 +67,7 @@ def refresh(home: Path, rows: dict[str, int], as_json: bool) -> None:
     """Say that the source is whole, and load it. Make this the last line of the job that exports it."""
     os.umask(0o077)
     without_pandas.keep_out()
+    heap.keep_between_blocks()
     manifest = operator.refresh(home, rows)
     if as_json:
         return options.print_json(

@@ -176,16 +176,19 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
 def _doubt_rough_dates(engine: Engine, design: Design) -> None:
     """An outcome that is dated to the start or middle of its month or year may have come once at risk."""
     at_risk = f"SELECT person, (day0 + {design.landmark + 1})::INT AS first_day FROM cohort"
-    for span, is_rough in _ROUGH_DATES.items():
-        engine.run(
-            f"""INSERT INTO doubts SELECT place, person, first_day, first_day, 'rough dates', true, NULL
-            FROM (
-                SELECT place, person, day, DATE '1970-01-01' + day AS date FROM matches
-                WHERE {in_sets(design, design.outcomes)} AND domain IS NOT NULL AND NOT is_undated(day)
-                QUALIFY {is_rough} AND avg(({is_rough})::INT) OVER (PARTITION BY place) > {_MANY_ROUGH}
-            ) JOIN ({at_risk}) USING (person)
-            WHERE day < first_day AND date >= date_trunc('{span}', DATE '1970-01-01' + first_day)"""
-        )
+    dated = f"""(SELECT place, person, day, DATE '1970-01-01' + day AS date FROM matches
+        WHERE {in_sets(design, design.outcomes)} AND domain IS NOT NULL AND NOT is_undated(day))"""
+    are_many = (f"avg(({is_rough})::INT) > {_MANY_ROUGH}" for is_rough in _ROUGH_DATES.values())
+    found = engine.rows(f"SELECT place, {', '.join(are_many)} FROM {dated} GROUP BY place")
+    for at, (span, is_rough) in enumerate(_ROUGH_DATES.items(), 1):
+        if places := [each[0] for each in found if each[at]]:
+            engine.run(
+                f"""INSERT INTO doubts SELECT place, person, first_day, first_day, 'rough dates', true, NULL
+                FROM {dated} JOIN ({at_risk}) USING (person)
+                WHERE list_contains($places, place) AND {is_rough} AND day < first_day
+                    AND date >= date_trunc('{span}', DATE '1970-01-01' + first_day)""",
+                places=places,
+            )
 
 
 def _bears_on(design: Design, reading: Reading, reason: str, is_missed: bool) -> bool:
@@ -291,13 +294,13 @@ def weigh(
     design: Design,
     resolved: Resolved,
     counts: Iterable[Count],
+    struck: Mapping[str, int],
     accepted: Collection[str],
 ) -> Iterator[Doubt]:
     """The largest count of each kind, and the largest that passes its share, if that is another."""
     counted = [each for each in counts if each.patients >= 1]
     examples = sorted({each.example[0] for each in counted if each.example})
     names = names_of(engine, tables, examples) if examples else {}
-    struck = set_patients(engine, design)
     alike: dict[Hashable, list[Doubt]] = {}
     for each in counted:
         harmless = _harmless(design, each.concept_set, struck)

@@ -95,10 +95,10 @@ class Histories:
             rows, lengths, entries = _in_order(runs) if self._spilt else runs[0]
             edges = np.searchsorted(rows, np.arange(first, min(first + _RUN_ROWS, self._rows) + 1))
             starts = np.append(0, lengths.cumsum())[edges]
-            owns = [starts[piece.start : piece.stop + 1] for piece in pieces_of(starts, _BATCH_RECORDS)]
-            given = [(own - own[0], entries[own[0] : own[-1]], ancestry) for own in owns]
-            for new_starts, spread in self._engine.ahead(lambda each: with_ancestors(*each), given):
+            for piece in pieces_of(starts, _BATCH_RECORDS):
                 checkpoints.check()
+                own = starts[piece.start : piece.stop + 1]
+                new_starts, spread = with_ancestors(own - own[0], entries[own[0] : own[-1]], ancestry)
                 yield np.diff(new_starts), spread
 
     def write(self, left_out: Whole, folder: Path) -> None:

@@ -17,7 +17,7 @@ from fedeffect.study.omop.events import DOMAINS, Domain
 DEATHS = -1
 """The place at which the table of deaths is counted."""
 _STRAY_SHARE, _STRAY_PATIENTS = 0.02, 20
-_PEOPLE = 1 << 15  # who are counted at a time
+_PEOPLE = 1 << 16  # who are counted at a time
 _MOST_KEPT = 50_000  # tallies
 
 
@@ -67,7 +67,7 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
         calendar.is_undated(tables.store.arrays(f"{each.name}.days")[0]).any() for each in sources
     ]
     edges = [-(2**63), *people[_PEOPLE::_PEOPLE].tolist(), 2**63]
-    for at, span in enumerate([*map(range, edges, edges[1:]), KEYLESS]):
+    for span in (*map(range, edges, edges[1:]), KEYLESS):
         found, stops = [], [0]
         for table, count, base, needs_days in zip(sources, counts, bases, may_be_undated, strict=False):
             stops.append(stops[-1])
@@ -82,7 +82,14 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
                 stops[-1] += len(ids)
         if found:
             ids, meanings, faults = map(np.concatenate, zip(*found, strict=True))
-            sums.add(ids, meanings, faults, np.array(stops), people[at * _PEOPLE :], span is KEYLESS)
+            sums.add(
+                ids,
+                meanings,
+                faults,
+                np.array(stops),
+                people[people.searchsorted(span.start) :],
+                span is KEYLESS,
+            )
     sums.totals[:, 2:4] //= 1000
     for patients, dated, rest in zip(*sums.held.tolist(), sums.totals.tolist(), strict=True):
         by_domain = {

@@ -55,7 +55,8 @@ def compile_cohort(
             *accounts.count_doubts(engine, design, resolved),
             *count_people(engine, design, resolved, gaps),
         ]
-        doubts = tuple(accounts.weigh(engine, tables, design, resolved, counts, source.accept))
+        struck = accounts.set_patients(engine, design)
+        doubts = tuple(accounts.weigh(engine, tables, design, resolved, counts, struck, source.accept))
         for used in ("starts", "persons", "deaths", "periods", "observed", "doubts", "firsts"):
             engine.run(f"DROP TABLE {used}")
         checked.write(folder / "keys", [keys])
@@ -63,7 +64,6 @@ def compile_cohort(
         unmapped = read_covariates(engine, tables, design, access, len(keys), folder)
         sparse = _write_sparse(engine, design, folder / "sparse")
         vocabulary_version, release = vocabulary.versions(engine, tables)
-        struck = accounts.set_patients(engine, design)
         recorded = records.set_people(engine, tables, design, resolved)
         provenance = Provenance(
             vocabulary=vocabulary_version,

@@ -52,7 +52,7 @@ def derive(engine: Engine, tables: Tables) -> None:
     store.put("never", np.array([calendar.never]))
     for table in (cdm.DEATH, *filled):
         whole = [Stretch(store.folder / table.name, page, 0, page.rows) for page in tables.pages(table)]
-        days, records = added_up(engine.ahead(Stretch.count_days, whole))
+        days, records = added_up(map(Stretch.count_days, whole))
         store.put(f"{table.name}.days", days, records)
         is_dated = ~calendar.is_undated(days)
         filler = filler_date(days[is_dated], records[is_dated])

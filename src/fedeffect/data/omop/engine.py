@@ -4,9 +4,8 @@ Queries are fixed text. Whatever an analyst wrote reaches them as numbers, in ta
 """
 
 import shutil
-from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -20,10 +19,8 @@ from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
-from fedeffect.support.threads import Threads
 
 T = TypeVar("T")
-U = TypeVar("U")
 
 _FILES = "files"
 _NO_DISK = "The cohort needs more disk than `resources.disk_mb` in policy.toml allows."
@@ -41,7 +38,6 @@ class Engine:
         self._connection = connection
         self._runner = runner
         self._spill = spill
-        self._threads = allowance.threads
         self.memory_bytes = allowance.memory_mb << 20
         self.disk_bytes = allowance.disk_mb << 20
 
@@ -84,20 +80,6 @@ class Engine:
             f"CREATE TEMP TABLE IF NOT EXISTS {name} AS FROM given LIMIT 0; INSERT INTO {name} FROM given"
         )
         self._connection.unregister("given")
-
-    def ahead(self, work: Callable[[T], U], items: Sequence[T]) -> Iterator[U]:
-        """The result for each item in turn. Other threads keep a few ahead of whoever takes them."""
-        if min(self._threads, len(items)) < 2:
-            yield from map(work, items)
-            return
-        with Threads(self._threads - 1) as pool:
-            begun: deque[Future[U]] = deque()
-            for item in items:
-                begun.append(pool.submit(work, item))
-                if len(begun) > self._threads:
-                    yield begun.popleft().result()
-            while begun:
-                yield begun.popleft().result()
 
     def watched(self, work: Callable[[], T]) -> T:
         """Interrupts this engine's query if it is no longer wanted."""

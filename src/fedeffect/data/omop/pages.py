@@ -4,7 +4,7 @@ A page has all the rows of some keys, in the order of the keys. A table's key is
 person. Each column is an array of the narrowest cells that hold it, and every read is checked.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.exact import native
@@ -59,34 +60,23 @@ class Page(Struct, frozen=True, array_like=True):
     at: int = 0
 
 
-def encode(rows: Any, keys: Whole | None, starts: Whole, listed: Collection[str]) -> tuple[Page, list[Any]]:
-    """With its bytes, from Arrow's rows without their key. The columns that are `listed` have few values."""
-    columns, pieces, size = {}, list[Any](), 0
-    held = {"keys": pa.array([0] if keys is None else keys), "starts": pa.array(starts)}
-    for name, values in (*held.items(), *zip(rows.column_names, rows.columns, strict=True)):
-        if values.null_count < len(values):
-            values = pa.chunked_array([values]) if name in held else values
-            column, arrays = _encoded(name, values, name in listed)
-            columns[name] = Column(size, *column)
-            for array in arrays:
-                pieces += [array.view(np.uint8).data, bytes(-array.nbytes % _ALIGNED)]
-                size += array.nbytes + len(pieces[-1])
-    span = None if keys is None else (int(keys[0]), int(keys[-1]))
-    return Page(None, int(starts[-1]), span, len(starts) - 1, columns, Checksums.of_pieces(pieces)), pieces
+class Narrow(NamedTuple):
+    """A column on its way to pages. Its `cells` are Arrow's if it has text."""
+
+    column: Column
+    words: Whole
+    cells: Any
 
 
-def _encoded(name: str, values: Any, is_listed: bool) -> tuple[tuple[Any, ...], list[NDArray[Any]]]:
+def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
+    """From Arrow's chunks, which are not all blank. A column that `is_listed` has few different values."""
+    has_blanks, words = values.null_count > 0, np.zeros(0, np.int64)
     if values.type == pa.string():
-        with pa.ipc.new_stream(
-            sink := pa.BufferOutputStream(), pa.schema({name: values.type}), options=_ZSTD
-        ) as out:
-            out.write_table(pa.table({name: values.combine_chunks()}))
-        return (sink.tell(),), [np.frombuffer(sink.getvalue(), np.uint8)]
+        return Narrow(_BLANK, words, values.combine_chunks())
     if values.type == pa.float64():
         values = pa.chunked_array([each.view(pa.int64()) for each in values.chunks])
-    has_blanks, words = values.null_count > 0, np.zeros(0, np.int64)
     if name == "id" and not has_blanks and _counts_up(values):
-        return (0, values[0].as_py(), 1), []
+        return Narrow(Column(0, 0, values[0].as_py(), 1), words, words)
     least, most = (each.as_py() for each in pc.min_max(values).values())
     if name == CODE:
         least, most = 0, max(most, 1 << 8)
@@ -95,18 +85,48 @@ def _encoded(name: str, values: Any, is_listed: bool) -> tuple[tuple[Any, ...], 
         words = np.append(np.zeros(int(has_blanks), np.int64), coded.chunks[-1].dictionary.to_numpy())
         values = pa.chunked_array([each.indices for each in coded.chunks])
         least, most = 0, len(words) - 1 - has_blanks
-    base = least - has_blanks
+    base, at = least - has_blanks, 0
     cells = np.empty(len(values) * (most > base), np.min_scalar_type(most - base))
-    if cells.itemsize >= values.type.byte_width and name != CODE:  # so that no difference wraps round
-        values = values.cast(pa.int64())
-    at = 0
     for chunk in filter(len, values.chunks) if len(cells) else ():
         own, at = cells[at : at + len(chunk)], at + len(chunk)
-        raw = _raw(chunk)
-        np.subtract(raw, np.array(base).astype(raw.dtype), own, casting="unsafe")
+        np.copyto(own, _raw(chunk), "unsafe")
+        own -= np.array(base).astype(own.dtype)
         if chunk.null_count:
             own *= _bits(chunk.is_valid())
-    return (cells.itemsize * bool(len(cells)), base, 0, has_blanks, len(words)), [words, cells]
+    return Narrow(Column(0, cells.itemsize * (most > base), base, 0, has_blanks, len(words)), words, cells)
+
+
+def encode(
+    given: Mapping[str, Narrow], rows: range | Whole, keys: Whole | None, starts: Whole
+) -> tuple[Page, list[Any]]:
+    """A page of those rows of the columns, with its bytes."""
+    held = {"keys": [0] if keys is None else keys, "starts": starts}
+    taken = {name: narrowed(name, pa.chunked_array([pa.array(each)])) for name, each in held.items()}
+    taken |= {name: _taken(each, rows) for name, each in given.items()}
+    columns, pieces, size = {}, list[Any](), 0
+    for name, (column, *arrays) in taken.items():
+        columns[name] = replace(column, at=size)
+        for array in arrays:
+            pieces += [array.view(np.uint8).data, bytes(-array.nbytes % _ALIGNED)]
+            size += array.nbytes + len(pieces[-1])
+    span = None if keys is None else (int(keys[0]), int(keys[-1]))
+    return Page(None, len(rows), span, len(starts) - 1, columns, Checksums.of_pieces(pieces)), pieces
+
+
+def _taken(given: Narrow, rows: range | Whole) -> Narrow:
+    column, words, cells = given
+    if column.step and isinstance(rows, range):
+        return given._replace(column=replace(column, base=column.base + rows.start))
+    if column.step:
+        return Narrow(Column(0, 4, column.base), words, np.asarray(rows, np.uint32))
+    if len(cells):
+        cells = cells[rows.start : rows.stop] if isinstance(rows, range) else cells.take(rows)
+    if isinstance(cells, np.ndarray):
+        return Narrow(column, words, cells)
+    batch, sink = pa.record_batch({"text": cells}), pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, batch.schema, options=_ZSTD) as stream:
+        stream.write_batch(batch)
+    return Narrow(Column(0, sink.tell()), words, np.frombuffer(sink.getvalue(), np.uint8))
 
 
 def _counts_up(values: Any) -> bool:

@@ -41,7 +41,7 @@ def count_people(
     for patients, *counts in engine.rows(
         f"""SELECT count(*), {", ".join(f"coalesce(sum(({each})::INT), 0)" for each in _DOUBTS.values())}
         FROM (
-            SELECT *, {_YEAR.format("day0")} AS year, year - born AS age FROM {_one_each("ASC")}
+            SELECT *, {_YEAR.format("day0")} AS year, year - born AS age FROM {_one_each(design, "ASC")}
                 JOIN persons USING (person)
         ) LEFT JOIN cohort USING (person, day0) LEFT JOIN firsts USING (person)
         WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
@@ -51,9 +51,10 @@ def count_people(
             yield Count(reason, None, count, patients, _COLUMNS.get(reason))
 
 
-def _one_each(order: str) -> str:
+def _one_each(design: Design, order: str) -> str:
     """Each patient's earliest or latest start, since a doubt's noise hides one count of a patient."""
-    return f"(FROM starts QUALIFY row_number() OVER (PARTITION BY person ORDER BY day0 {order}) = 1)"
+    first = f"(FROM starts QUALIFY row_number() OVER (PARTITION BY person ORDER BY day0 {order}) = 1)"
+    return first if design.takes_all_episodes else "starts"
 
 
 def _days_in(engine: Engine, outages: list[Outage]) -> int:
@@ -71,18 +72,19 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[C
     unjoined = resolved.deaths.unjoined(resolved.tallies[design.arms[0]])
     unjoined_share = unjoined / max(unjoined + resolved.deaths.patients, 1)
     fatal = [name for name in resolved.tallies if design.definitions.reads_deaths(name)]
+    bunched = _bunched(engine, design)
     for arm, patients, dead, undated, early, counted, followed, left in engine.rows(
         f"""SELECT treated, count(*), count(deaths.person),
             count(deaths.person) FILTER (is_undated(day)),
             count(*) FILTER (day < starts.day0 AND NOT is_undated(day)),
             count(*) FILTER (day = cohort.day0 + at_risk), count(at_risk),
             count(*) FILTER (at_risk - origin < $horizon AND cohort.day0 + at_risk NOT IN ({_END_OF_DATA}))
-        FROM {_one_each("DESC")} starts LEFT JOIN deaths USING (person)
+        FROM {_one_each(design, "DESC")} starts LEFT JOIN deaths USING (person)
             LEFT JOIN cohort ON cohort.person = starts.person AND cohort.day0 = starts.day0
         WHERE treated IS NOT NULL GROUP BY ROLLUP (treated) ORDER BY treated""",
         horizon=design.horizon,
     ):
-        late = max(_bunched(engine, design, days, arm) for days in _SOON_DAYS)
+        late = bunched.get(arm, 0)
         for name in fatal:
             yield Count("undated deaths", name, undated, dead)
             yield Count("early deaths", name, early, dead)
@@ -96,20 +98,22 @@ def _of_deaths(engine: Engine, design: Design, resolved: Resolved) -> Iterator[C
         yield Count("deaths of nobody", name, unjoined, resolved.deaths.patients)
 
 
-def _bunched(engine: Engine, design: Design, days: int, arm: bool | None) -> int:
-    """Those in so many days after observation ends, beyond twice those in as many days after that.
+def _bunched(engine: Engine, design: Design) -> dict[bool | None, int]:
+    """By arm: those in so many days after observation ends, beyond twice those in as many days after that.
 
     Patients who leave go on dying at a steady rate, and so do those whose period ends because the data do.
     """
-    [(soon, later)] = engine.rows(
-        f"""SELECT count(DISTINCT person) FILTER (day - last_day <= $days
-                AND day <= day0 + origin + $horizon),
-            count(DISTINCT person) FILTER (day - last_day BETWEEN $days + 1 AND 2 * $days)
-        FROM cohort JOIN observed USING (person) JOIN deaths USING (person) JOIN {ARMS} USING (person)
-        WHERE treated = coalesce($arm::BOOLEAN, treated) AND last_day = day0 + at_risk
-            AND at_risk - origin < $horizon AND day > last_day AND last_day NOT IN ({_END_OF_DATA})""",
-        days=days,
-        arm=arm,
-        horizon=design.horizon,
+    excesses = (
+        f"""count(DISTINCT person) FILTER (day - last_day <= {days} AND day <= day0 + origin + $horizon)
+        - 2 * count(DISTINCT person) FILTER (day - last_day BETWEEN {days + 1} AND {2 * days})"""
+        for days in _SOON_DAYS
     )
-    return int(soon - 2 * later)
+    return dict(
+        engine.rows(
+            f"""SELECT treated, greatest({", ".join(excesses)})
+            FROM cohort JOIN observed USING (person) JOIN deaths USING (person) JOIN {ARMS} USING (person)
+            WHERE last_day = day0 + at_risk AND at_risk - origin < $horizon AND day > last_day
+                AND last_day NOT IN ({_END_OF_DATA}) GROUP BY ROLLUP (treated)""",
+            horizon=design.horizon,
+        )
+    )

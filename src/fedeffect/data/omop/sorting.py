@@ -17,13 +17,13 @@ from msgspec.structs import replace
 from fedeffect.data.omop import fields, pages
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.codings import Codings
-from fedeffect.data.omop.pages import CODE, Page, Stretch, Whole
+from fedeffect.data.omop.pages import CODE, Narrow, Page, Stretch, Whole
 from fedeffect.support import checkpoints
 
 RUN_ROWS = 1 << 20
 """Also those of a page. With fewer, calls cost more than cells do."""
 TEXT_ROWS = 1 << 14  # of a page with text, which is read whole
-FAN_IN = 128
+FAN_IN = 256
 """The runs that are merged at once. With more, each gives too few rows to be worth a read."""
 _SAMPLED = 256  # rows, for each key that shows where to cut runs
 
@@ -74,25 +74,34 @@ class Writer:
         checkpoints.check()
         rows, key = pa.concat_tables(batches, promote_options="permissive"), self.table.key
         batches.clear()
-        if not key or rows[key].null_count:
-            keyless = rows.filter(rows[key].is_null()).drop_columns(key) if key else rows
-            count = rows[key].null_count if key else len(rows)
-            yield self._page(keyless, None, np.array([0, count]))
-            if not key or count == len(rows):
+        if keyless := rows[key].null_count if key else len(rows):
+            own = rows.filter(rows[key].is_null()) if key else rows
+            yield self._page(self._narrowed(own), range(keyless), None, np.array([0, keyless]))
+            if keyless == len(rows):
                 return
             rows = rows.filter(rows[key].is_valid())
-        keys, rows = pages.filled(rows[key]), rows.drop_columns(key)
+        keys, columns = pages.filled(rows[key]), self._narrowed(rows)
+        del rows
+        order: range | Whole = range(len(keys))
         if (keys[1:] < keys[:-1]).any():
-            order = _order(keys)
-            keys, rows = keys.take(order), rows.combine_chunks().take(order)
+            keys = keys.take(order := _order(keys))
         starts = np.append(pages.run_starts(keys), len(keys))
         size = TEXT_ROWS if self._has_text else -(-len(keys) // max(len(keys) // RUN_ROWS, 1))
         for piece in pages.pieces_of(starts, size):
             own = starts[piece.start : piece.stop + 1]
-            yield self._page(rows[own[0] : own[-1]], keys[own[:-1]], own - own[0])
+            yield self._page(columns, order[own[0] : own[-1]], keys[own[:-1]], own - own[0])
 
-    def _page(self, rows: Any, keys: Whole | None, starts: Whole) -> Page:
-        page, pieces = pages.encode(rows, keys, starts, self._listed)
+    def _narrowed(self, rows: Any) -> dict[str, Narrow]:
+        return {
+            name: pages.narrowed(name, values, name in self._listed)
+            for name, values in zip(rows.column_names, rows.columns, strict=True)
+            if name != self.table.key and values.null_count < len(values)
+        }
+
+    def _page(
+        self, columns: dict[str, Narrow], rows: range | Whole, keys: Whole | None, starts: Whole
+    ) -> Page:
+        page, pieces = pages.encode(columns, rows, keys, starts)
         with self._lock:
             at, self._size = self._size, self._size + page.sums.size
         with self.path.open("r+b") as file:
@@ -170,10 +179,11 @@ def _runs(written: Sequence[Page]) -> list[list[Page]]:
 
 
 def _order(keys: Whole) -> Whole:
-    """Sorting is several times quicker than `argsort`, so a key takes its place along if there is room."""
-    least, bits = int(keys.min()), len(keys).bit_length()
-    if (int(keys.max()) - least) >> (63 - bits):
-        return np.argsort(keys)
-    words = (keys - least) << bits | np.arange(len(keys))
-    words.sort()
-    return words & ((1 << bits) - 1)
+    """A radix sort, which takes a fraction of the time of comparing. Rows of one key keep their order."""
+    above = (keys - keys.min()).view(np.uint64)
+    order = np.argsort(above.astype(np.uint16), kind="stable")
+    for shift in range(16, int(above.max()).bit_length(), 16):
+        order = order.take(
+            np.argsort((above >> np.uint64(shift)).astype(np.uint16).take(order), kind="stable")
+        )
+    return order

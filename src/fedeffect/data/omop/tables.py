@@ -1,7 +1,7 @@
 """A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time."""
 
 from collections.abc import Collection, Iterable, Iterator
-from itertools import chain, count, islice
+from itertools import chain, count
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -158,12 +158,8 @@ class Tables:
                 found = excerpt.pick(own[piece], by_code, *ends)
                 yield Picks(excerpt.stretch, excerpt.keys[own[piece]] if page.span else None, at, *found)
 
-        def begun(page: Page) -> Iterator[Picks]:
-            rest = of_page(page)
-            return chain([*islice(rest, 1)], rest)
-
         read = [page for page in self.pages(table) if _meets(keys, page)] if wanted.any() else []
-        for picks in chain.from_iterable(self._engine.ahead(begun, read)):
+        for picks in chain.from_iterable(map(of_page, read)):
             checkpoints.check()
             if has_several:
                 own = firsts[picks.meanings]

@@ -12,6 +12,8 @@ ALWAYS_INLINE uint32_t cell_at(const void *cells, const Size width, Size row) {
                         : 0;
 }
 
+#define DAY_AT(row) (cell_at(day_cells, day_width, row) == blank ? INT32_MIN : cell_at(day_cells, day_width, row) + base)
+
 ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_width) {
     const int64_t *firsts = ARRAY(0), *stops = ARRAY(1), *origins = ARRAY(2), *earliest = ARRAY(3), *latest = ARRAY(4);
     const void *code_cells = ARRAY(5), *day_cells = ARRAY(6);
@@ -24,21 +26,28 @@ ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_w
     for (Size owner = 0; owner < SIZE('r'); owner++) {
         const int64_t first = firsts[owner], stop = stops[owner], low = earliest[owner], high = latest[owner];
         CHECK(first >= 0 && first <= stop && stop <= held && stop - first <= room - count);
-        Size found = count;
-#pragma GCC unroll 4
-        for (int64_t row = first; row < stop; row++) {
-            const uint32_t code = cell_at(code_cells, code_width, row);
-            CHECK(code_width == 2 || code < known);
-            rows[found] = row;
-            found += wanted[code] & 1;
-        }
         const int32_t shift = origins[owner] - first;
-        for (Size at = count; at < found; at++) {
-            const int32_t row = rows[at];
-            const int64_t cell = cell_at(day_cells, day_width, row), day = cell == blank ? INT32_MIN : cell + base;
-            rows[count] = row + shift, owners[count] = owner, days[count] = day;
-            codes[count] = cell_at(code_cells, code_width, row);
-            count += (day >= low) & (day <= high);
+        /* Rows are marked before any is written: a store whose address waits for a load holds up later loads. */
+        for (int64_t start = first; start < stop; start += 64) {
+            const int64_t end = start + 64 < stop ? start + 64 : stop;
+            uint64_t marks = 0, timely = 0;
+#pragma GCC unroll 8
+            for (int64_t row = end - 1; row >= start; row--) {
+                const uint32_t code = cell_at(code_cells, code_width, row);
+                CHECK(code_width == 2 || code < known);
+                marks = 2 * marks + wanted[code];
+            }
+            marks &= UINT64_MAX >> (start + 64 - end);
+            if (low > INT32_MIN || high < INT32_MAX) {
+                for (int64_t row = end - 1; row >= start; row--)
+                    timely = 2 * timely + ((DAY_AT(row) >= low) & (DAY_AT(row) <= high));
+                marks &= timely;
+            }
+            for (; marks; marks &= marks - 1, count++) {
+                const int64_t row = start + __builtin_ctzll(marks);
+                rows[count] = row + shift, owners[count] = owner, days[count] = DAY_AT(row);
+                codes[count] = cell_at(code_cells, code_width, row);
+            }
         }
     }
     call->result = count;
@@ -214,8 +223,7 @@ FUNCTION(count_in_windows, "in in in im Bd qw q3w! in! In!") {
             CHECK(IS_BELOW(days[at] - origin, span));
             const int32_t place = places[meanings[at]], windows = bits[days[at] - origin];
             records += windows != 0, unmapped += (windows != 0) & (place == -2);
-            kept[count] = at, entries[count] = (uint32_t)place << WINDOW_BITS | windows;
-            count += (windows != 0) & (place >= 0);
+            if (windows && place >= 0) kept[count] = at, entries[count++] = (uint32_t)place << WINDOW_BITS | windows;
         }
         counts[owner] += records, counts[SIZE('w') + owner] += unmapped, counts[2 * SIZE('w') + owner] += count - earlier;
     }

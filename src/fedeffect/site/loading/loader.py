@@ -169,11 +169,11 @@ class Loader:
         self._stores.doubt()
 
     def prune(self, keep: Collection[str]) -> bool:
-        """Deletes every copy but these and the manifest's. Does nothing, and says so, during a load."""
+        """Deletes every copy but these and the manifest's. False if some are in use, as during a load."""
         with suppress(_Busy), self._alone(waits=False):
             if manifest := self.manifest():
                 self._snapshots.prune({*keep, manifest.version})
-                self._stores.prune([manifest.version])
+                return self._stores.prune([manifest.version])
             return True
         return False
 

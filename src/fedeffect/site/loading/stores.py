@@ -70,9 +70,10 @@ class Stores:
         self._open = store = Store(target, new.index)
         return store, state
 
-    def prune(self, keep: Collection[str]) -> None:
-        """One from which a cohort is being compiled is left until the next time."""
-        for path in self._folder.glob("*"):
-            if path.name not in keep:
-                with suppress(BlockingIOError), held(path, alone=True):
-                    shutil.rmtree(path)
+    def prune(self, keep: Collection[str]) -> bool:
+        """False if one was left, since a cohort is being compiled from it."""
+        others = [path for path in self._folder.glob("*") if path.name not in keep]
+        for path in others:
+            with suppress(BlockingIOError), held(path, alone=True):
+                shutil.rmtree(path)
+        return not any(path.exists() for path in others)
