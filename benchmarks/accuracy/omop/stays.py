@@ -23,9 +23,7 @@ from fedeffect.study.parse import parse_study
 from fedeffect.synth.omop import stays, uneven_sizes
 
 MIXES = list(product([True, False], repeat=3))
-PROFILES = MemoryTable.of(
-    dict(zip(("age", "sex"), map(list, zip(*stays.PROFILES, strict=True)), strict=True))
-)
+PROFILES = [MemoryTable.of({"age": [age], "sex": [sex]}) for age, sex in stays.PROFILES]
 
 
 def one_draw(patients, sites, seed):
@@ -35,7 +33,7 @@ def one_draw(patients, sites, seed):
         truth = stays.write_stays(stays.Stays(tuple(uneven_sizes(sites, patients)), seed, *mix), tables)
         run = run_study(parse_study(study).question(), compiled(study, tables, Path(scratch) / "cohorts"))
         result = msgspec.to_builtins(run.estimate)
-        profiles = msgspec.to_builtins(run.predict(PROFILES))
+        profiles = msgspec.to_builtins([run.predict(each)[0] for each in PROFILES])
     figures = [
         ("effect", result["effect"], truth["effect"]),
         *(("subgroup", each, truth["subgroups"][name]) for name, each in result["subgroups"].items()),
@@ -81,7 +79,7 @@ def main(patients, sites, draws, first_seed, workers):
     effects = lines[lines.figure == "effect"]
     for table in (lines.groupby("figure"), effects.groupby("mix")):
         click.echo(table.apply(summary_of, include_groups=False).to_string(float_format="{:.3f}".format))
-    click.echo(effects.warnings.explode().str[:90].value_counts().to_string())
+    click.echo(effects.warnings.explode().str[:60].value_counts().to_string())
 
 
 if __name__ == "__main__":
