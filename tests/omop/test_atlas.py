@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from fedeffect.cli import main
 from fedeffect.console.form import values as form
+from fedeffect.data.omop import atlas_cohorts
 from fedeffect.data.omop.manifest import Access, Unusable
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.sets import set_in_words
@@ -199,6 +200,22 @@ def test_no_part_of_a_definition_passes_a_policy(tmp_path, document, access):
     with pytest.raises(Unusable, match="policy does not allow the concept set 'bleed'") as raised:
         cdm.compiled(hospital(), tmp_path, in_study("bleed", document), access)
     assert raised.value.is_denied
+
+
+def test_an_outcome_is_the_same_where_only_a_sample_of_other_people_is_judged(tmp_path, monkeypatch):
+    database = hospital()
+    for person in range(3, 200):
+        database.patient(person, *RECORDS[4:], *[(cdm.TARGET, 4)] * (person < 20))
+    document = in_study("bleed", definition(event(CorrelatedCriteria=group(AT_STAY))))
+    whole = cdm.compiled(database, tmp_path, document)
+    monkeypatch.setattr(atlas_cohorts, "LEAST_SAMPLE", 20)
+    sampled = cdm.compiled(database, tmp_path, document)
+    assert [*sampled.read("days_to_bleed", 0, 19)] == [*whole.read("days_to_bleed", 0, 19)]
+    shares = [
+        (each.outcomes["bleed"][0], each.people_for("bleed"))
+        for each in (whole.provenance, sampled.provenance)
+    ]
+    assert shares[0] == (198, 199) and shares[1][0] + 1 == shares[1][1] < 60
 
 
 def test_records_that_a_definition_passes_over_are_counted(tmp_path):

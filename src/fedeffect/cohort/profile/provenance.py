@@ -109,7 +109,7 @@ def _state_outcomes(
         share = 0.0
         if common[name] and domain:
             (noisy,) = raised(np.array([patients]), limits, "outcome", stated.set_hashes[name])
-            share = noisy / max(stated.people, 1)
+            share = noisy / max(stated.people_for(name), 1)
             arrays["omop_outcome_domains"][at] = DOMAINS.index(domain)
         arrays["omop_outcome_shares"][at] = halvings(share)
         arrays["omop_unrecorded"][at] = name in unrecorded

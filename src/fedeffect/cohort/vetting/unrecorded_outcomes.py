@@ -55,7 +55,7 @@ def unrecorded_outcomes(header: Header, stated: Provenance, limits: Limits) -> d
                 f"other sites hold it among their {' or '.join(usual.domains)} records, and that table is "
                 "absent, empty or not allowed by the site's policy"
             )
-        elif usual.least_share * stated.people >= least:
+        elif usual.least_share * stated.people_for(name) >= least:
             causes[name] = (
                 "next to nobody in its whole database has a record of it, though many would at the other "
                 "sites' lowest rate. Check how the site codes it"

@@ -1,6 +1,6 @@
 """Finds the concepts and the records that ATLAS cohort definitions read, by ATLAS's rules.
 
-It leaves the table `codesets (place, concept)`, and one called `stored_TABLE` for each table that they read.
+It makes the table `codesets (place, concept)`, and one called `stored_TABLE` for each table that they read.
 """
 
 from collections import defaultdict
@@ -18,7 +18,7 @@ from fedeffect.study.omop.criteria.sources import domain_of
 from fedeffect.study.omop.events import DOMAINS
 from fedeffect.study.omop.sets import Codeset
 
-_ALWAYS = ("person", "concept", "day", "last_day", "supply", "id", "source")
+_ALWAYS = ("person", "concept", "day", "last_day", "supply", "id", "source", "unit")
 
 
 def cdm_table(table: Table) -> cdm.CdmTable:
@@ -79,8 +79,13 @@ def expand_codesets(engine: Engine, tables: Tables, codesets: Mapping[int, Codes
     )
 
 
-def fetch_stored(engine: Engine, tables: Tables, places: Mapping[str, int], reads: Iterable[Read]) -> None:
-    """Reads each table once for all definitions. The place -1 has all of its records, if any reads those."""
+def fetch_stored(
+    engine: Engine, tables: Tables, places: Mapping[str, int], reads: Iterable[Read], people: Among | None
+) -> list[str]:
+    """Reads each table once for all definitions. The place -1 has all of its records, if any reads those.
+
+    Gives the names of the tables that it makes.
+    """
     by_table: dict[Table, list[Read]] = defaultdict(list)
     for read in reads:
         if read.table and domain_of(read.table):
@@ -90,7 +95,7 @@ def fetch_stored(engine: Engine, tables: Tables, places: Mapping[str, int], read
         assert domain
         wanted = {*_ALWAYS}.union(*(read.fields for read in own))
         fields = ", ".join(f"rows.{field}" for field in source.fields if field in wanted)
-        parts = []
+        parts, copies = [], []
         for field in ("concept", "source", None):
             names = {read.concepts for read in own if read.is_by_source == (field == "source")}
             sought = [places.get(name, -1) for name in sorted(names) if bool(name) == bool(field)]
@@ -98,7 +103,8 @@ def fetch_stored(engine: Engine, tables: Tables, places: Mapping[str, int], read
                 continue
             members = f"FROM codesets WHERE place IN ({', '.join(map(str, sought))})"
             among = Among(field, f"SELECT concept {members}") if field else None
-            rows = tables.read(source, among, fields=wanted)
+            rows = tables.read(source, among, people, wanted)
+            copies.append(f"DROP TABLE {rows}")
             sets = (
                 f"({members}) sets ON sets.concept = rows.{field}"
                 if field
@@ -110,6 +116,8 @@ def fetch_stored(engine: Engine, tables: Tables, places: Mapping[str, int], read
                 FROM {rows} rows JOIN {sets} ANTI JOIN barred ON barred.concept = rows.concept"""
             )
         engine.run(f"CREATE TEMP TABLE stored_{table} AS FROM ({' UNION ALL '.join(parts)}) ORDER BY place")
+        engine.run("; ".join(copies))
         lasts = "last_day" in source.fields and any(read.take == "days" for read in own)
         if lasts and engine.rows(f"FROM stored_{table} WHERE last_day = {cdm.UNREAD} LIMIT 1"):
             raise Unusable(Problem(f"The site's column {fault_of(source, 'last_day')}"))
+    return [f"stored_{table}" for table in by_table]

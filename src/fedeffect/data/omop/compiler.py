@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import accounts, cdm, opening, records, vocabulary
+from fedeffect.data.omop.atlas_cohorts import find_atlas_cohorts
 from fedeffect.data.omop.covariates import read_covariates
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
@@ -19,7 +20,6 @@ from fedeffect.data.omop.people import count_people
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.timeline import look_over
-from fedeffect.data.omop.unread import count_unread
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop import columns
@@ -48,8 +48,9 @@ def compile_cohort(
         find_matches(engine, tables, design, resolved)
         keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
         find_other_matches(engine, tables, design, resolved, EXPOSED)
+        judged = find_atlas_cohorts(engine, tables, design, resolved)
         counts = [
-            *count_unread(engine, design, resolved),
+            *judged.counts,
             *look_over(engine, tables, design, resolved),
             *accounts.count_in_database(design, resolved),
             *accounts.count_doubts(engine, design, resolved),
@@ -84,6 +85,7 @@ def compile_cohort(
             set_people={name: recorded[name][0] for name in design.named},
             doubts=doubts,
             accepts_scales="other scales" in source.accept,
+            judged=judged.people,
             local_names=resolved.local_names,
         )
     checked.write(folder / "members", resolved.members.values())

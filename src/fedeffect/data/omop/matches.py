@@ -68,25 +68,26 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
         )"""
     )
     near.other_visits(engine, tables, design, resolved)
-    names = _early(design, resolved)
+    names = early_sets(design, resolved)
     sets, definitions = design.concepts, design.definitions
     listing = [name for name in names if not (sets[name].is_derived or name in definitions.codesets)]
     _add(engine, tables, design, resolved, listing, None)
     with site_scope(engine, tables, definitions, names) as scope:
-        for name in (name for name in definitions.ordered if name in names and not sets[name].is_plain):
-            _refine(engine, scope, design, name)
+        refine(engine, scope, design, names)
 
 
 def find_other_matches(
     engine: Engine, tables: Tables, design: Design, resolved: Resolved, people: Among
 ) -> None:
-    """For the remaining sets, among these people alone."""
-    names = resolved.members.keys() - _early(design, resolved) - design.definitions.codesets.keys()
-    _add(engine, tables, design, resolved, names, people)
+    """For the remaining plain sets, among these people alone."""
+    names = resolved.members.keys() - early_sets(design, resolved) - design.definitions.codesets.keys()
+    _add(engine, tables, design, resolved, [name for name in names if design.concepts[name].is_plain], people)
 
 
-def _early(design: Design, resolved: Resolved) -> set[str]:
-    names = {*design.arms, *design.qualified, *design.censoring, *_lasting(design, resolved)}
+def early_sets(design: Design, resolved: Resolved) -> set[str]:
+    """Those that are sought in the whole database."""
+    names = {name for name in (*design.qualified, *design.lasting) if not design.concepts[name].cohort}
+    names.update(design.arms, design.censoring, stays.stay_sets(design, resolved))
     return design.with_settings(names - resolved.problems.keys())
 
 
@@ -213,6 +214,12 @@ def _doubt_ends(engine: Engine, design: Design) -> None:
 
 def _deaths(tables: Tables) -> str:
     return f"(SELECT person, min(day) AS death FROM {tables.read(cdm.DEATH)} GROUP BY person)"
+
+
+def refine(engine: Engine, scope: SiteScope, design: Design, names: Collection[str]) -> None:
+    for name in design.definitions.ordered:
+        if name in names and not design.concepts[name].is_plain:
+            _refine(engine, scope, design, name)
 
 
 def _refine(engine: Engine, scope: SiteScope, design: Design, name: str) -> None:

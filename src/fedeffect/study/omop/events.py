@@ -126,6 +126,11 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     """Whether the hospital says that its values are right, though unlike the other sites'."""
     local_names: dict[str, str] = {}
     """What the vocabulary calls the local ids that each set lists, unless the set says what they must be."""
+    judged: dict[str, int] = {}
+    """For a set that was not sought in the whole database, the people among whom it was counted."""
+
+    def people_for(self, name: str) -> int:
+        return self.judged.get(name, self.people)
 
 
 class CohortTable(Table, Protocol):
