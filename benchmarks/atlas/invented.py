@@ -7,16 +7,17 @@ from pathlib import Path
 
 DAYS = (0, 1, 7, 30)
 _DATED = "Age Gender OccurrenceStartDate"
+_RANGES = "RangeLow RangeHigh RangeLowRatio RangeHighRatio"
 ATTRIBUTES = {
     "ConditionOccurrence": f"{_DATED} OccurrenceEndDate ConditionStatus ConditionType VisitType",
     "DrugExposure": f"{_DATED} OccurrenceEndDate DaysSupply Quantity Refills DrugType VisitType",
     "ProcedureOccurrence": f"{_DATED} ProcedureType VisitType",
-    "Measurement": f"{_DATED} ValueAsNumber ValueAsConcept Unit RangeLow RangeHigh RangeLowRatio RangeHighRatio",
+    "Measurement": f"{_DATED} ValueAsNumber ValueAsConcept Unit {_RANGES}",
     "Observation": f"{_DATED} ValueAsNumber ValueAsConcept Unit ObservationType VisitType",
     "DeviceExposure": f"{_DATED} OccurrenceEndDate DeviceType",
     "VisitOccurrence": f"{_DATED} OccurrenceEndDate VisitLength VisitType",
     "ConditionEra": "AgeAtStart AgeAtEnd Gender EraStartDate EraEndDate EraLength OccurrenceCount",
-    "DrugEra": "AgeAtStart AgeAtEnd Gender EraStartDate EraEndDate EraLength OccurrenceCount GapDays",
+    "DrugEra": "AgeAtStart AgeAtEnd Gender EraStartDate EraEndDate EraLength OccurrenceCount",
     "Death": _DATED,
     "ObservationPeriod": "AgeAtStart AgeAtEnd PeriodStartDate PeriodEndDate PeriodLength",
 }
@@ -51,7 +52,7 @@ def event(draw, depth):
         if not kind.endswith("Era"):
             keys[f"{word}TypeExclude"] = draw.random() < 0.3
             keys[f"{word}SourceConcept"] = draw.choice([1, *[None] * 9])
-    if kind != "Death":
+    if kind not in ("Death", "DeviceExposure"):  # circepy 0.3.0 ignores it for a device, unlike Circe
         keys["First"] = draw.random() < 0.2
     if depth and draw.random() < 0.25:
         keys["CorrelatedCriteria"] = group(draw, depth - 1)
@@ -112,7 +113,7 @@ def definition(draw):
     observation = {"PriorDays": draw.choice(DAYS), "PostDays": draw.choice(DAYS)}
     found = {
         "ConceptSets": [
-            {"id": at, "name": "", "expression": {"items": each}} for at, each in enumerate(sets)
+            {"id": at, "name": "A name", "expression": {"items": each}} for at, each in enumerate(sets)
         ],
         "PrimaryCriteria": {
             "CriteriaList": [event(draw, 2) for _ in range(draw.choice([1, 2]))],
@@ -121,7 +122,9 @@ def definition(draw):
         },
         "AdditionalCriteria": group(draw, 1) if draw.random() < 0.3 else None,
         "QualifiedLimit": limit(),
-        "InclusionRules": [{"name": "", "expression": group(draw, 1)} for _ in range(draw.choice([0, 1, 1]))],
+        "InclusionRules": [
+            {"name": "A name", "expression": group(draw, 1)} for _ in range(draw.choice([0, 1, 1]))
+        ],
         "ExpressionLimit": limit(),
         "EndStrategy": draw.choice([None, {"DateOffset": offset}, {"CustomEra": era}]),
         "CensoringCriteria": [event(draw, 1) for _ in range(draw.choice([0, 0, 1]))],

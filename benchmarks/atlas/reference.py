@@ -28,7 +28,7 @@ SPELLINGS = {
     r"(UPDATE STATISTICS|TRUNCATE TABLE) \w+": "",
     r"@target_cohort_id": "1",
     # Circe leaves it to the database which of two events on one day passes a later limit.
-    r"(person_id order by (pe\.)?start_date (ASC|DESC))\)": r"\1, event_id)",
+    r"(person_id order by (pe\.|)start_date (ASC|DESC))\)": r"\1, \2event_id)",
 }
 
 

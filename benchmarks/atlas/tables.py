@@ -37,7 +37,7 @@ ATTRIBUTES = {
     "measurement": VALUES | {"range_low": "RangeLow", "range_high": "RangeHigh"},
     "observation": VALUES | {"value_as_string": "ValueAsString"},
     "condition_era": {"condition_occurrence_count": "OccurrenceCount"},
-    "drug_era": {"drug_exposure_count": "OccurrenceCount", "gap_days": "GapDays"},
+    "drug_era": {"drug_exposure_count": "OccurrenceCount", "gap_days": None},
 }
 OTHERS = {
     "person": "person_id gender_concept_id year_of_birth race_concept_id ethnicity_concept_id",

@@ -117,7 +117,7 @@ def _eras(prefix: str, **others: Field) -> CdmTable:
 
 ERAS: Mapping[Domain, CdmTable] = {
     "condition": _eras("condition", count=_extra("condition_occurrence_count", "number")),
-    "drug": _eras("drug", count=_extra("drug_exposure_count", "number"), gap=_extra("gap_days", "number")),
+    "drug": _eras("drug", count=_extra("drug_exposure_count", "number")),
 }
 PERSON = CdmTable(
     "person",
@@ -135,6 +135,7 @@ PERIOD = CdmTable(
         "person": _PERSON,
         "first_day": Field("observation_period_start_date", "day"),
         "last_day": Field("observation_period_end_date", "day"),
+        "id": _extra("observation_period_id"),
     },
 )
 DEATH = CdmTable("death", {"person": _PERSON, "day": Field("death_date", "day")})

@@ -13,7 +13,7 @@ from fedeffect.study.omop.events import DOMAINS
 
 EPISODE = "person, concept, day, last_day, domain, value, unit, position"
 """The columns of `matches` that follow its `place`."""
-_PERIODS = f"""SELECT person, first_day AS day, {DOMAINS.index("observation")}::UTINYINT AS domain,
+_PERIODS = f"""SELECT person, id, first_day AS day, {DOMAINS.index("observation")}::UTINYINT AS domain,
     coalesce(last_day, DATE '9999-12-31' - DATE '1970-01-01') AS last_day FROM {{}}"""
 
 
@@ -32,7 +32,7 @@ class SiteScope:
 
     def records(self, table: Table, concepts: str, is_by_source: bool) -> str:
         if table == "death":
-            return self._once(cdm.DEATH, "FROM {}", None)
+            return self._once(cdm.DEATH, "SELECT person, person AS id, day FROM {}", None)
         if table == "observation_period":
             return self._once(cdm.PERIOD, _PERIODS, self._people)
         place = self.places.get(concepts, -1)

@@ -50,7 +50,7 @@ _KINDS: dict[str, tuple[Table, dict[str, str]]] = {
     "DeviceExposure": ("device", _LASTING),
     "VisitOccurrence": ("visit", _LASTING | {"VisitLength": "days"}),
     "ConditionEra": ("condition_era", _ERA),
-    "DrugEra": ("drug_era", _ERA | {"GapDays": "gap"}),
+    "DrugEra": ("drug_era", _ERA),
     "Death": ("death", _OF_PATIENT),
     "ObservationPeriod": (
         "observation_period",

@@ -20,7 +20,7 @@ COLUMNS = {
     **dict.fromkeys(("person", "day", "last_day", "first_observed", "last_observed"), "BIGINT"),
     **dict.fromkeys(("concept", "id", "visit", "type", "status", "unit", "result"), "BIGINT"),
     **dict.fromkeys(("domain", "position"), "UTINYINT"),
-    **dict.fromkeys(("value", "low", "high", "supply", "quantity", "refills", "count", "gap"), "FLOAT"),
+    **dict.fromkeys(("value", "low", "high", "supply", "quantity", "refills", "count"), "FLOAT"),
 }
 """Of every query of episodes. Days count from 1970, a death has no domain, and what is not known is blank."""
 

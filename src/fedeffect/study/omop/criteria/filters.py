@@ -15,7 +15,7 @@ from fedeffect.study.omop.sections import EPOCH, LONGEST_DAYS, ConceptIds, Facto
 Operator = Literal["<", "<=", "=", "<>", ">=", ">", "between", "not between"]
 Number = Annotated[float, Meta(ge=-1e30, le=1e30)]
 Quantity = Literal[
-    "value", "low", "high", "low_ratio", "high_ratio", "supply", "quantity", "refills", "count", "gap",
+    "value", "low", "high", "low_ratio", "high_ratio", "supply", "quantity", "refills", "count",
     "days", "age", "age_at_end", "start", "end",
 ]  # fmt: skip
 
@@ -33,7 +33,6 @@ _QUANTITIES: dict[Quantity, tuple[str, str]] = {
     "quantity": ("quantity", "a quantity"),
     "refills": ("refills", "a number of refills"),
     "count": ("count", "a number of records"),
-    "gap": ("gap", "a number of uncovered days"),
     "days": ("last_day - day + 1", "a length in days"),
     "age": (_AGE.format("day"), "an age"),
     "age_at_end": (_AGE.format("last_day"), "an age at the end"),
