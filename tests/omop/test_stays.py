@@ -89,6 +89,10 @@ def test_each_patient_is_followed_as_the_rules_say(tmp_path, gap, origin):
         if is_from_discharge:
             assert cdm.values(table, person, DEATH, f"days_to_{DEATH}") == (last == death, days)
     assert len(seen) == 4
+    rough = [each for each in table.provenance.doubts if each.reason == "rough dates"]
+    assert all(
+        each.patients < 100 for each in rough
+    )  # every entry stay is dated 1 January, and is no outcome
 
 
 def rows_of(table, person, *columns):

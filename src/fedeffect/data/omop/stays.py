@@ -70,6 +70,12 @@ def follow_matches(engine: Engine, design: Design, resolved: Resolved) -> None:
         later = design.places(name for name in names if design.concepts[name].next)
         is_transfer = f"""day <= discharged
             AND (list_contains({later}::BIGINT[], place) OR (day > day0 AND {_are_visits(design, names)}))"""
+        engine.run(  # what is no outcome for any of her rows must not be accounted for as one
+            f"""DELETE FROM matches WHERE rowid IN (
+                SELECT matches.rowid FROM matches JOIN discharges USING (person)
+                WHERE list_contains({design.places(names)}, place) GROUP BY ALL HAVING bool_and({is_transfer})
+            )"""
+        )
     engine.run(
         f"""CREATE TEMP VIEW cohort_matches AS FROM matches
         JOIN (FROM cohort LEFT JOIN discharges USING (person, day0)) USING (person)
