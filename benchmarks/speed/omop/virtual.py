@@ -262,6 +262,10 @@ class Waited:
     plans: int
     covered: float
     """The share of the patients in version 1."""
+    planned: float
+    """The share that took part in all of its planning."""
+    scoring_s: float
+    """When Score opened."""
     timeline: str
     forecasts: list[tuple[float, float]]
     """Of the seconds left, every so often, each with the seconds that were."""
@@ -338,6 +342,8 @@ async def follow(world, schedule, sites, began, number, arrival):
         floor - forced,
         len({each.planned_after for each in stages}),
         1 - sum(rows[site] for site in found.latest.absent) / sum(rows.values()),
+        1 - sum(rows[site] for site in found.latest.missed_planning) / sum(rows.values()),
+        firsts.get("score", math.inf),
         ", ".join(timeline),
         [(left_s, at_s + waited_s - then) for left_s, then in forecasts],
     )
@@ -385,6 +391,8 @@ def report(name: str, waits: list[Waited], goal_s: float) -> None:
         f"over {goal_s} s {sum(s > goal_s for s in beyond)};",
         f"planned again {sum(each.plans > 1 for each in waits)};",
         f"version 1 covers {np.mean([each.covered for each in waits]):.1%};",
+        f"planning had {np.mean([each.planned for each in waits]):.1%},",
+        f"and took {np.mean([each.scoring_s for each in waits]):.1f} s;",
         f"forecasts within a factor of two {is_near.mean():.0%},",
         f"median ratio {np.median(forecast / left):.2f}",
         flush=True,
