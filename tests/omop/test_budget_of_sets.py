@@ -4,15 +4,23 @@ import json
 from itertools import combinations, product
 
 import numpy as np
+import pytest
 
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.disclosure.cost import Cost
+from fedeffect.exact.message import canonical_json
 from fedeffect.messages.protocol import Limits
 from fedeffect.planning.planner import first_step
 from fedeffect.site.access.budget import Budget, Check
-from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.groups import Sums
+from fedeffect.site.access.more_noise import USUAL
+from fedeffect.site.access.patient_sets import PatientSets
+from fedeffect.site.access.policy import Approval, Policy
+from fedeffect.site.access.verdict import Entry, judge
 from fedeffect.site.answers import answer
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import PastCohorts
+from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline import wards
 from tests.omop import hospitals
@@ -123,3 +131,22 @@ def test_a_patient_with_many_stays_is_as_safe_from_a_campaign_as_one_with_a_sing
         return answered(database, studies, tmp_path)
 
     assert campaign("all") <= campaign("first") < 30
+
+
+@pytest.mark.parametrize(("is_padded", "action"), [(True, "ask"), (False, "answer")])
+def test_the_account_cannot_count_a_concept_without_end(tmp_path, is_padded, action):
+    """Concepts that nobody has give a set new noise, and leave its count alone."""
+    database, policy = hospital(100, DRUGS[:2]), Policy(approval=Approval(budget=0.1))
+    database.rows["concept"] += [(900 + at, f"Padding {at}", "Condition", "S") for at in range(8)]
+    database.rows["concept_ancestor"] += [(900 + at, 900 + at) for at in range(8)]
+    tables, cohorts, recent, actions = database.write(tmp_path / "cdm"), {}, [], []
+    for at in range(8):
+        concepts = {"ulcer": [cdm.ULCER, 900 + at * is_padded]}
+        document = cdm.study(concepts=concepts, secondary_outcomes=["ulcer"], seed=at)
+        asked = parse_study(document).question()
+        cohorts[canonical_json(design_of(asked))] = table = cdm.compiled(tables, tmp_path, document)
+        read = PastCohorts(table, lambda design: cohorts[canonical_json(design)])
+        new = Entry(str(at), "ann", Sums(asked, Cost()))
+        actions.append(judge(new, recent, read, policy, PatientSets(), {}, [USUAL]).action)
+        recent.append(new)
+    assert actions[:4] == ["answer"] * 4 and actions[6:] == [action] * 2

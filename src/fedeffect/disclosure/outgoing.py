@@ -44,8 +44,7 @@ def outgoing(request: Message, site: str, draft: Draft, limits: Limits) -> Prote
     require(not exact[~(layout.noise_steps > 0)].any(), "the request gives some of its sums no noise")
     require(draft.further_noise <= sealed.MOST_NOISE, "the request gives its sums far too little noise")
     limits = structs.replace(limits, further_noise=limits.further_noise * draft.further_noise)
-    if cost:
-        limits = for_study(limits, header.question)
+    limits = for_study(limits, header.question)
     context = canonical_json([site, essence(request) or sha256(encoded(request))])
     if limits.seals:
         arrays = seal(layout, exact, limits, context)

@@ -70,7 +70,10 @@ def essence(request: Message) -> str | None:
     if header_of(request).sections:
         each = [(essence(section.request), section.sites) for section in sections_of(request)]
         return sha256(canonical_json(each)) if all(its for its, _ in each) else None
-    return sha256(core_of(request).encode()) if header_of(request).step in SHARED_STEPS else None
+    if (header := header_of(request)).step not in SHARED_STEPS:
+        return None
+    noise = header.question.noise_factor if header.step == "learn" else 1
+    return sha256(core_of(request).encode() + f"noise {noise}".encode() * (noise > 1))
 
 
 def joined(by_place: Mapping[int, Message]) -> Message:

@@ -11,7 +11,9 @@ from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
 from fedeffect.messages.sealed import protection_in
+from fedeffect.messages.sections import essence
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.more_noise import MoreNoise
@@ -84,3 +86,31 @@ def test_no_noise_lowers_the_charge_for_the_stated_rows(by_study, by_site):
     Budget(database).charge("key", "ann", asked, Cost(member=2.0), Policy(), MoreNoise(1, by_site))
     entered = msgspec.json.decode(database.value("SELECT question FROM spending"), type=Sums)
     assert entered.cost.member == pytest.approx(1 / 25 + (2.0 * 1.35 - 1 / 25) / (by_study * by_site))
+
+
+def test_fitting_rounds_have_the_noise_that_they_are_charged_for():
+    scales = set()
+
+    def noting(ask, *sites):
+        replies = [*map(ask, *sites)]
+        if header_of(Message.decode(ask.args[0])).step == "learn":
+            scales.update(protection_in(Message.decode(each)).noise_scale for each in replies)
+        return replies
+
+    wards.run(wards.wards(500), {"mapper": noting}, noise=4)
+    assert min(scales) >= 2
+
+
+def test_a_kept_fitting_answer_is_not_given_to_a_study_with_other_noise():
+    def essences(noise):
+        found = []
+
+        def noting(ask, *sites):
+            found.append(essence(Message.decode(ask.args[0])))
+            return map(ask, *sites)
+
+        wards.run(wards.wards(500), {"mapper": noting}, noise=noise)
+        return found[:2]
+
+    (profile, fit), (same, other) = essences(1), essences(4)
+    assert profile == same and fit and other and fit != other

@@ -7,10 +7,7 @@ import pytest
 
 from fedeffect.cohort.profile.tallying import descriptions
 from fedeffect.disclosure.sealing.totals import totals_of
-from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.request import header_of
-from fedeffect.messages.sealed import protection_in
 from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.catalogue import offer
@@ -66,20 +63,6 @@ def test_studies_with_one_patient_alone_in_an_arm_are_held():
     assert answered(in_turn({"treatment": "n = 17"})[:20]) <= 8
 
 
-@wards.known("K6: a study's `noise` reaches only Score, but lowers the charge for every round")
-def test_fitting_rounds_have_the_noise_that_they_are_charged_for():
-    scales = set()
-
-    def noting(ask, *sites):
-        replies = [*map(ask, *sites)]
-        if header_of(Message.decode(ask.args[0])).step == "learn":
-            scales.update(protection_in(Message.decode(each)).noise_scale for each in replies)
-        return replies
-
-    wards.run(wards.wards(500), {"mapper": noting}, noise=4)
-    assert min(scales) >= 2
-
-
 @wards.known("K21: the counts of attrition take all of a patient's rows")
 def test_a_patient_with_many_rows_does_not_show_in_the_attrition():
     def lost(her_rows):
@@ -117,12 +100,3 @@ async def test_a_standbys_log_has_an_answer_that_left_and_was_never_counted(tmp_
         site.start()
         await site.script.ask("next", first_step(question(seed=1)))
         assert "uncounted" in {entry.study for entry in operator.release_log(site.home.path)}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K30: the same patients are in both sums")
-@pytest.mark.parametrize("first_only", [{"cohort": "visit = 1"}, {"rows_per_patient": 1}])
-def test_studies_that_differ_by_one_of_a_patients_rows_are_held(first_only):
-    random, who = np.random.default_rng(0), np.append(np.arange(1000), 17)
-    columns = {"patient_id": who, "age": 18 + who % 77, "drug": who % 3 == 0, "visit": [1] * 1000 + [2]}
-    table = MemoryTable.of(columns | {"died": random.random(len(who)) < 0.3})
-    assert answered(in_turn({}, first_only)[:60], table) < 60

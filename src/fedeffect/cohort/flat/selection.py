@@ -167,11 +167,11 @@ def in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
     if not question.rows_per_patient or start >= min(stop, table.rows):
         return eligible(start, stop)
     first, last = whole_patients(table, start, stop)
-    sampled = _sampled(eligible(first, last), table.keys(first, last), question.rows_per_patient)
+    sampled = sampled_rows(eligible(first, last), table.keys(first, last), question.rows_per_patient)
     return sampled[start - first : stop - first]
 
 
-def _sampled(eligible: Mask, keys: Keys, most: int) -> Mask:
+def sampled_rows(eligible: Mask, keys: Keys, most: int) -> Mask:
     """At most so many of each patient's eligible rows, evenly spaced from a random start.
 
     Her like rows lie together, so the leading ones would not be a fair sample.

@@ -14,6 +14,7 @@ from fedeffect.cohort.vetting.unrecorded_outcomes import (
     unrecorded_outcomes,
     weighty_doubts,
 )
+from fedeffect.disclosure.account import ACCOUNT_COST, accounted_sets
 from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
@@ -35,8 +36,6 @@ from fedeffect.study.omop.reasons import REASONS
 
 _PERCENT_STEP = 10
 _SCALE_BITS = 3
-_ACCOUNT_COST = 0.02
-"""Of mu squared, for a patient who is counted once in each of a group of concept sets."""
 _BETWEEN_STEPS = (provenance.STEPS[:-1] + provenance.STEPS[1:]) / 2
 
 
@@ -128,17 +127,14 @@ def _state_account(
     for doubt in relevant_doubts(question, stated.doubts):
         cell = rows[doubt.concept_set], 1 + reasons[doubt.reason]
         exact[cell] = max(exact[cell], doubt.patients or 0)
-    further = {*outcomes_of(question)[1:]}
-    for group in (further, rows.keys() - further - {*unused_sets(question)}):
-        share = _ACCOUNT_COST / max(len(group), 1)
-        for each in group:
-            counts, about = exact[rows[each]], ("account", stated.set_hashes.get(each or ""))
-            noise = Noise(limits, canonical_json([*about, len(group)]), counts.tobytes())
-            noisy = noise.on_counts(counts, share)
-            is_shown = are_enough(counts, limits, *about) & (
-                noisy >= limits.min_cell + 2 * noise.deviation(share)
-            )
-            arrays["omop_account"][rows[each]] = np.searchsorted(_BETWEEN_STEPS, noisy * is_shown)
+    for each, size in accounted_sets(question):
+        counts, about = exact[rows[each]], ("account", stated.set_hashes.get(each or ""))
+        noise, share = Noise(limits, canonical_json([*about, size]), counts.tobytes()), ACCOUNT_COST / size
+        noisy = noise.on_counts(counts, share)
+        is_shown = are_enough(counts, limits, *about) & (
+            noisy >= limits.min_cell + 2 * noise.deviation(share)
+        )
+        arrays["omop_account"][rows[each]] = np.searchsorted(_BETWEEN_STEPS, noisy * is_shown)
     for doubt in weighty_doubts(header, stated, limits):
         arrays["omop_weighty"][rows[doubt.concept_set]] |= 1 << reasons[doubt.reason]
     for name, names in stated.local_names.items():

@@ -61,7 +61,11 @@ class Exposure:
         self._summed = [asked.summed(column.name, at_risk=is_main) for asked, column in self._readings]
         self._by_values: dict[float, float] = {}
         versions = (column.version for _, column in self._readings)
-        key = extrapolates, *zip(versions, (each.name for each in self._summed), strict=True)
+        key = (
+            extrapolates,
+            new.column.by_row,
+            *zip(versions, (each.name for each in self._summed), strict=True),
+        )
         if key not in check.alike:
             check.alike[key] = self._regressions()
         self.of_all, self.not_aimed, self.by_design = check.alike[key]
@@ -89,6 +93,8 @@ class Exposure:
         return max(self.of_all.largest(1), self.by_design.largest(1), self.by_values(1))
 
     def _tested(self, share: float) -> float:
+        if self._readings[-1].column.by_row:  # these tests follow whole patients
+            return 0.0
         constant = {movers: costs for movers, costs in self.of_all.costs.items() if movers.is_constant}
         found = [self._regression(constant).if_unhidden(share)] if constant else [0.0]
         zeros = {

@@ -112,6 +112,8 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
             if is_refitted and _is_plain(reader, derived):
                 cost *= _SUBTRACTED_SHARE
             group = Group(reader, within, (*derived.items(),), of_outcome)
+            if most_rows := self.question.rows_per_patient:
+                group = replace(group, most_rows=most_rows, cohort=self._cohort)
             for column in sources(names(reader), derived) if cost else ():
                 found[column][group] += cost
         return dict(found)
@@ -257,6 +259,9 @@ class Group:
     derived: Derived = ()
     of_outcome: bool = False
     """Whether the reader is an outcome, so that another outcome may decide who can move the sum."""
+    most_rows: int = 0
+    """The study's `rows_per_patient`, which samples the rows of the `cohort`."""
+    cohort: tuple[Condition, ...] = ()
 
     @cached_property
     def name(self) -> str:
@@ -269,7 +274,7 @@ class Group:
     @cached_property
     def whole(self) -> "Group":
         """As if the column were summed as it is."""
-        return Group(None, self.within, self.derived)
+        return replace(self, reader=None, of_outcome=False)
 
     def of_the_column(self) -> "Group":
         return self.whole if _is_plain(self.reader, dict(self.derived)) else self

@@ -36,6 +36,8 @@ class Column(NamedTuple):
     """That of a compiled cohort. All studies of a flat table are judged on one version of it."""
     rules: tuple[str, ...] = ()
     """The flags without which a compiled row is in none of the sums."""
+    by_row: bool = False
+    """Whether each of a patient's rows counts as someone of its own, since studies may differ by just one."""
 
 
 class Everyone(CachedTable):

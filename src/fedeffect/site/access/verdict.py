@@ -11,16 +11,19 @@ That reads no outcome. A person is asked only if it is how a study reads its col
 
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from itertools import product
 from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 
+from fedeffect.disclosure.account import MOST_ACCOUNT_COST
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.exposure import Exposure, Exposures, Reading
 from fedeffect.site.access.groups import Asked, Sums
 from fedeffect.site.access.influence import Column
 from fedeffect.site.access.more_noise import CHOICES, MULTIPLES, USUAL, MoreNoise, in_outcomes, in_rows
+from fedeffect.site.access.movers import has_repeats
 from fedeffect.site.access.patient_sets import PatientSets
 from fedeffect.site.access.policy import Policy
 from fedeffect.study.model import Question
@@ -43,8 +46,8 @@ _USABLE = 0.9  # the share of a limit at which a site sits out, well before a pe
 _LONG = 31  # an analyst's own studies of a column, from which her own limit is shared out too
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
-Looks = dict[tuple[str | None, str], tuple[set[str], float]]
-"""By analyst, or None for all, and column: the entries at the last look, and their exposure."""
+Looks = dict[tuple[str | None, str, bool], tuple[set[str], float]]
+"""By analyst or None for all, column, and `by_row`: the entries at the last look, and their exposure."""
 
 
 class Verdict(NamedTuple):
@@ -69,6 +72,8 @@ class Cohorts(Protocol):
     def linking(self, questions: Sequence[Question]) -> Callable[[str], Iterator[tuple[int, Column]]]: ...
 
     def close_calls(self, question: Question, counts: range) -> list[frozenset[Hashable]]: ...
+
+    def accounted(self, question: Question) -> dict[Hashable, tuple[frozenset[Hashable], float]]: ...
 
 
 class _Limit(NamedTuple):
@@ -135,7 +140,9 @@ def judge(
     noises: Sequence[MoreNoise],
 ) -> Verdict:
     """The new entry's cost is that with no more noise."""
-    if isinstance(table, Cohorts) and _counts_a_concept(new, recent, table, policy):
+    if isinstance(table, Cohorts) and (
+        _counts_a_concept(new, recent, table, policy) or _averages_an_account(new, recent, table, policy)
+    ):
         return Verdict("ask")
     near = [*_near_limits(new, recent, table, policy, sets, looks)]
     lasting = [each for each in near if each.is_shared_out and len(noises) > 1]
@@ -170,19 +177,23 @@ def _near_limits(
         theirs = linked(name) if linked else ((at, column) for at in range(len(recent)))
         pooled = [(recent[at], its) for at, its in theirs if its.name in recent[at].asked.columns]
         own = [each for each in pooled if each[0].analyst == new.analyst]
-        for whose, past in [(new.analyst, own), (None, pooled)][: 1 + (len(pooled) > len(own))]:
+        limits = [(new.analyst, own), (None, pooled)][: 1 + (len(pooled) > len(own))]
+        for (whose, past), by_row in product(limits, (False, True)):
             is_shared_out = not whose or len(past) >= _LONG
             near = budget * (
                 min(_FREE, _FREE_OF_OUTCOME * of_dearest if is_outcome else 1) if is_shared_out else 1
             )
-            seen, found = looks.get((whose, name), (set(), 0.0))
+            seen, found = looks.get((whose, name, by_row), (set(), 0.0))
             # Exposure is at most the sum of the costs, so nothing is read until that comes near the limit.
             since = sum(each.asked.columns[its.name] for each, its in past if each.key not in seen)
             if found + cost + since <= near:
                 continue
-            readings = [Reading(each.asked, its) for each, its in past]
-            exposure = exposures.of(Reading(new.asked, column), readings, extrapolates=whose is not None)
-            looks[whose, name] = {each.key for each, _ in past}, (found := exposure.largest())
+            read = [*past, (new, column)]
+            if by_row and not any(has_repeats(its.table) for _, its in read):
+                continue
+            *readings, latest = (Reading(each.asked, its._replace(by_row=by_row)) for each, its in read)
+            exposure = exposures.of(latest, readings, extrapolates=whose is not None)
+            looks[whose, name, by_row] = {each.key for each, _ in past}, (found := exposure.largest())
             if found > near:
                 shares = outcomes.get(name, 0.0) / cost, rows.get(name, 0.0) / cost, of_dearest
                 yield _Limit(exposure, budget, whose is None, is_shared_out, *shares)
@@ -209,3 +220,26 @@ def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: P
         for concepts in sets
         for told, limit in ((own, most), (pooled, _POOLED * most))
     )
+
+
+def _averages_an_account(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:
+    """Whether the account would have counted a concept's people too often, each time with new noise."""
+    most = policy.approval.budget / policy.release.mu**2
+    for entries, limit in (
+        ([each for each in recent if each.analyst == new.analyst], most),
+        (recent, _POOLED * most),
+    ):
+        if (len(entries) + 1) * MOST_ACCOUNT_COST <= limit:
+            continue
+        drawn: dict[Hashable, tuple[frozenset[Hashable], float]] = {}
+        for each in entries:
+            drawn |= table.accounted(each.asked.question)
+        fresh = {
+            concepts for key, (concepts, _) in table.accounted(new.asked.question).items() if key not in drawn
+        }
+        drawn |= table.accounted(new.asked.question)
+        if any(
+            sum(cost for its, cost in drawn.values() if not its.isdisjoint(each)) > limit for each in fresh
+        ):
+            return True
+    return False

@@ -11,6 +11,7 @@ import numpy as np
 
 from fedeffect.data.omop.manifest import Unusable
 from fedeffect.data.omop.stored import StoredCohort
+from fedeffect.disclosure.account import ACCOUNT_COST, accounted_sets
 from fedeffect.site.access.influence import Column
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
@@ -118,6 +119,14 @@ class PastCohorts:
         return [
             _meanings_of(cohort).concepts[name] for name in told and told.difference(unused_sets(question))
         ]
+
+    def accounted(self, question: Question) -> dict[Hashable, tuple[_Concepts, float]]:
+        """For each draw of noise in a study's account, the concepts that it counts, and the cost."""
+        if (cohort := self._cohort_of(question)) is None:
+            return {}
+        hashes, concepts = cohort.provenance.set_hashes, _meanings_of(cohort).concepts
+        sets = ((name, size) for name, size in accounted_sets(question) if name and name in concepts)
+        return {(hashes[name], size): (concepts[name], ACCOUNT_COST / size) for name, size in sets}
 
     def _cohort_of(self, question: Question) -> StoredCohort | None:
         """None if it is gone, and can no longer be compiled."""
