@@ -17,6 +17,7 @@ from fedeffect import synth
 from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.profile.pair_counts import count_pairs
 from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.sources.source import Source
 from fedeffect.messages.protocol import Limits
@@ -56,7 +57,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         synth.write(world, Path(folder), sites=[SITE])
         table = Snapshots(Path(folder, "kept"), Source(path=f"{folder}/{SITE}.parquet")).current()
-        workspace = Workspace(Path(folder), table_cache=Path(folder, "common"))
+        workspace = Workspace(Path(folder), store=WorkStore(Path(folder, "common")))
         profile, began = standing_profile(table, table.kinds, Limits(), workspace), time.process_time()
         pairs = count_pairs(table, profile, Limits(), workspace)
         sizes = [len(msgspec.json.encode(part)) for part in (profile, pairs)]

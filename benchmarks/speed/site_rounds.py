@@ -23,6 +23,7 @@ import click
 import threadpoolctl
 
 from fedeffect import synth
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.protect import protect
@@ -136,7 +137,7 @@ def warm(case: Case, table: Snapshot, common: Path) -> None:
         document = case.document() | {"cohort": f"age >= {age}", "subgroups": {}, "features": 1}
         step = first_step(parse_study(document).question())
         with tempfile.TemporaryDirectory(dir=common.parent) as work:
-            workspace = Workspace(Path(work), table_cache=common)
+            workspace = Workspace(Path(work), store=WorkStore(common))
             step = next_step(step, {SITE: answer(step.request, table, workspace)})
             answer(step.request, table, workspace)
 
@@ -172,7 +173,9 @@ def main(
             with tempfile.TemporaryDirectory(dir=kept) as common:
                 if not cold:
                     warm(CASES[names[0]], table, Path(common))
-                lasting = Workspace(kept, threads, table_cache=Path(common))  # with what a site remembers
+                lasting = Workspace(
+                    kept, threads, store=WorkStore(Path(common))
+                )  # with what a site remembers
                 for name in names:
                     rounds = [each for each in requests[name] if asked or task_of(each) not in IF_ASKED]
                     if CASES[name].after:  # the encoding must be made again, as the study is another

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
 from fedeffect.messages.request import Header, header_of
@@ -58,7 +59,7 @@ def test_the_site_is_still_refused_if_the_main_outcome_reads_that_column():
 
 def test_no_other_study_reuses_what_was_cached_of_its_blanks(tmp_path):
     table, question = tables(miscoded())["site_0"], study(**BINARY, **DERIVED).question()
-    cache = TableCache(tmp_path, table.rows)
+    cache = TableCache(WorkStore(tmp_path), table.rows)
     whole, blanked = (WithBlanks(table, question, cache, frozenset(each)) for each in ([], ["sprain"]))
     for column in ("sprain", "hurt"):
         assert whole.table_cache.path("flag", column) != blanked.table_cache.path("flag", column)

@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.protocol import Limits
@@ -45,7 +46,10 @@ async def test_a_new_table_is_registered_before_a_study_counts_it(site):
 
 def test_a_large_tables_registration_is_kept_for_the_next_start_unless_it_is_damaged(tmp_path, monkeypatch):
     monkeypatch.setattr(cache, "LEAST_ROWS", 0)
-    table, workspace = MemoryTable.of({"age": np.arange(900) % 90}), Workspace(tmp_path, table_cache=tmp_path)
+    table, workspace = (
+        MemoryTable.of({"age": np.arange(900) % 90}),
+        Workspace(tmp_path, store=WorkStore(tmp_path)),
+    )
     first = catalogue.registration(table, ["age"], ["age"], Limits(), workspace)
     with monkeypatch.context() as patch:
         patch.setattr(table.__class__, "read", None)

@@ -21,7 +21,7 @@ from cachetools import LRUCache
 from msgspec.json import decode
 from msgspec.structs import replace
 
-from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.outgoing import outgoing
@@ -55,7 +55,7 @@ _requests: LRUCache[str, Message] = LRUCache(REQUESTS_KEPT)
 
 class SharedTable:
     def __init__(self, table: Table, folder: Path) -> None:
-        self._table, self._folder, self._memo = table, folder, Memo()
+        self._table, self._folder, self._store = table, folder, WorkStore()
         self._limits = Limits(secret=folder.name)
         self._drafts: LRUCache[object, asyncio.Future[Draft]] = LRUCache(REQUESTS_KEPT)
         columns = tuple(table.kinds)
@@ -66,7 +66,7 @@ class SharedTable:
         is_speaker = task.step == "learn" and any(pooled.open_shapes(its, site) for its in sections.values())
         key = task.request, is_speaker, *sections
         if key not in self._drafts:
-            workspace = Workspace(self._folder / task.study, memo=self._memo)
+            workspace = Workspace(self._folder / task.study, store=self._store)
             work = _computing.submit(answers.answer, request, site, self._table, self._limits, workspace)
             self._drafts[key] = asyncio.wrap_future(work)
             if task.final:

@@ -5,8 +5,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
-from contextvars import copy_context
-from functools import partial
+from contextvars import ContextVar, copy_context
 from typing import Any, TypeVar
 
 from fedeffect.cohort.workspace import Workspace
@@ -21,6 +20,7 @@ Span = tuple[int, int]
 BLOCK_ROWS = 32_768
 BLOCK_VALUES = 1 << 22
 
+_is_shared_out = ContextVar("is_shared_out", default=False)
 _idle: defaultdict[int, list[Threads]] = defaultdict(list)
 os.register_at_fork(after_in_child=_idle.clear)
 
@@ -33,9 +33,12 @@ def block_rows(columns: int) -> int:
 def each_block(
     work: Callable[[int, int], Result], spans: Iterable[Span], workspace: Workspace
 ) -> Iterator[Result]:
-    """work(start, stop) for each span, in order, with only a few results held at a time."""
+    """work(start, stop) for each span, in order, with only a few results held at a time.
+
+    Work that has been given to a thread stays on it, as the other threads have their own.
+    """
     spans = list(spans)
-    if workspace.threads == 1 or len(spans) == 1:
+    if workspace.threads == 1 or len(spans) == 1 or _is_shared_out.get():
         for span in spans:
             workspace.checkpoint()
             yield work(*span)
@@ -48,11 +51,16 @@ def each_block(
                 yield from (running.popleft().result() for _ in range(len(running)))
                 yield work(*span)
                 continue
-            running.append(pool.submit(copy_context().run, partial(work, *span)))
+            running.append(pool.submit(copy_context().run, _shared_out, work, span))
             if len(running) > workspace.threads:
                 yield running.popleft().result()
         while running:
             yield running.popleft().result()
+
+
+def _shared_out(work: Callable[[int, int], Result], span: Span) -> Result:
+    _is_shared_out.set(True)
+    return work(*span)
 
 
 @contextmanager

@@ -42,7 +42,10 @@ def _vetted_flat(
     table = StudyTable(stored, header, site, workspace, miscoded)
     try:
         vet(
-            replace(header, question=as_recorded(header.question, table.kinds)), table, limits, workspace.memo
+            replace(header, question=as_recorded(header.question, table.kinds)),
+            table,
+            limits,
+            workspace.store,
         )
     except UnlikeOthers as unlike:
         if unlike.column not in only_for_other_outcomes(header.question) - miscoded:
@@ -50,7 +53,7 @@ def _vetted_flat(
         return _vetted_flat(header, site, stored, limits, workspace, miscoded | {unlike.column})
     except ColumnMismatch as error:
         raise NotEstimable(str(error)) from error
-    dictionary = with_stray_codes(header.dictionary, header.question, table, workspace.memo)
+    dictionary = with_stray_codes(header.dictionary, header.question, table, workspace.store)
     if dictionary == header.dictionary:
         return table
     return StudyTable(stored, replace(header, dictionary=dictionary), site, workspace, miscoded)

@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.dry_run import count
 from fedeffect.combining.estimate.types import Criterion
@@ -47,7 +48,9 @@ def dry_run(sites, folder, limits, **changes):
     question, summaries = study(**changes).question(), {}
     request = first_step(question, dry_run=True).request
     for site, table in tables(sites).items():
-        draft = answers.answer(request, site, table, limits, Workspace(folder, table_cache=folder / site))
+        draft = answers.answer(
+            request, site, table, limits, Workspace(folder, store=WorkStore(folder / site))
+        )
         summaries[site] = outgoing(request, site, draft, limits).summary
         check_summary(request, site, summaries[site])
         assert len(summaries[site].encode()) == summary_bytes(request, site)

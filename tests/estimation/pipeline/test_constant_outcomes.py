@@ -5,6 +5,7 @@ import re
 import numpy as np
 import pytest
 
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.protocol import Limits, NotEstimable
@@ -113,7 +114,7 @@ def test_a_flag_of_noes_is_lacking_in_a_table_that_the_plan_never_saw(no, tmp_pa
         site["diabetes"] = np.where(site["diabetes"] == 1, "yes", "no").astype(object)
     request = run(sites).request
     broken = sites["site_0"] | {"diabetes": np.full(ROWS, no, object if no else float)}
-    vetted = vet(header_of(request), MemoryTable.of(broken), Limits(), Workspace(tmp_path).memo)
+    vetted = vet(header_of(request), MemoryTable.of(broken), Limits(), WorkStore())
     assert vetted.unrecorded == {"diabetes"}
     assert scored_late(request, broken, tmp_path).summary
 

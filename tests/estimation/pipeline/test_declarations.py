@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.cohort.flat.selection import truth
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table.study_table import StudyTable
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.messages.request import Header, header_of
@@ -76,7 +77,7 @@ def test_what_a_large_site_keeps_from_one_edition_does_not_serve_another(tmp_pat
 
     def eligible(*lines):
         header = Header("profile", question, dictionary=declaring(*lines)["dictionary"])
-        read = StudyTable(table, header, "site", Workspace(tmp_path, table_cache=tmp_path))
+        read = StudyTable(table, header, "site", Workspace(tmp_path, store=WorkStore(tmp_path)))
         return int(truth(question.cohort, read, 0, 60_000).holds.sum())
 
     assert [eligible(), eligible("columns.x.missing = [9]"), eligible()] == [24_000, 18_000, 24_000]

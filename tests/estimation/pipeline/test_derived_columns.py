@@ -8,6 +8,7 @@ import pytest
 
 from fedeffect.client.profiles import effects
 from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.combining.bundle import Bundle
 from fedeffect.local.inprocess import run_study
@@ -141,7 +142,7 @@ def test_the_bound_on_a_cohort_holds(cohort, inside, most):
 
 def test_two_studies_that_give_one_name_to_different_formulas_share_no_kept_file(tmp_path):
     raw, _ = columns(0, 60_000)
-    table, workspace = MemoryTable.of(raw), Workspace(tmp_path, table_cache=tmp_path / "common")
+    table, workspace = MemoryTable.of(raw), Workspace(tmp_path, store=WorkStore(tmp_path / "common"))
     for age in (70, 80):
         question = parse_study(
             STUDY | {"cohort": "old", "derived": DERIVED | {"old": f"age >= {age}"}}

@@ -7,7 +7,7 @@ import pytest
 from fedeffect import synth
 from fedeffect.cohort import blocks
 from fedeffect.cohort.flat import encoded, packing
-from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.learner.site import pages
@@ -42,6 +42,6 @@ def test_the_later_rows_give_the_same_bytes_however_they_are_read(tmp_path, monk
         patch.setattr(packing, "LEADING_ROWS", 2 * ROWS)
         plain = answer(Workspace(tmp_path / "plain"))
     monkeypatch.setattr(blocks, "BLOCK_ROWS", 300)
-    workspace = Workspace(tmp_path / "lazy", threads=3, table_cache=tmp_path / "common")
+    workspace = Workspace(tmp_path / "lazy", threads=3, store=WorkStore(tmp_path / "common"))
     assert answer(workspace) == plain
-    assert answer(replace(workspace, threads=1, memo=Memo())) == plain
+    assert answer(replace(workspace, threads=1, store=WorkStore(tmp_path / "common"))) == plain

@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from fedeffect.cohort import blocks
-from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table import cache
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.learner.site import paged_fit
@@ -42,17 +42,17 @@ def test_a_changed_subgroup_fits_nothing_and_changes_no_byte(tmp_path, monkeypat
     variant = structs.replace(first, subgroups={"old": "age > 60"}, modifiers=modifiers)
     first, variant = (score_request(asked, table) for asked in (first, variant))
     afresh = answer(variant, table, Workspace(tmp_path / "afresh"))
-    workspace = Workspace(tmp_path / "study", table_cache=tmp_path / "common")
+    workspace = Workspace(tmp_path / "study", store=WorkStore(tmp_path / "common"))
     answer(first, table, workspace)
     with monkeypatch.context() as patch:
         patch.setattr(paged_fit, "fit_site", None)
         assert answer(variant, table, workspace) == afresh
-    assert answer(variant, table, replace(workspace, memo=Memo())) == afresh
+    assert answer(variant, table, replace(workspace, store=WorkStore(tmp_path / "common"))) == afresh
 
 
 def test_other_studies_take_nothing_from_each_other(tmp_path):
     table = MemoryTable.of(patients(900))
-    workspace = Workspace(tmp_path / "s", table_cache=tmp_path / "common")
+    workspace = Workspace(tmp_path / "s", store=WorkStore(tmp_path / "common"))
     variants = ({}, {"seed": 1}, {"cohort": "n > 99"}, {"covariates": ("age",)}, {"outcome": "died = 0"})
     for changes in variants:
         request = score_request(question(**changes), table)

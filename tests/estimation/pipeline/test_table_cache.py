@@ -8,6 +8,7 @@ from fedeffect.cohort.flat import codes, membership, packing
 from fedeffect.cohort.flat.selection import first_rows, select
 from fedeffect.cohort.profile.pair_counts import count_pairs
 from fedeffect.cohort.profile.tallying import standing_profile
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table import cache, distinct, masks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.rows import unpack
@@ -73,7 +74,7 @@ def test_studies_in_turn_get_the_bytes_that_each_would_get_afresh(tmp_path, monk
                 patch.setattr(codes, "_ROWS", 256)
                 patch.setattr(packing, "LEADING_ROWS", 500)
                 patch.setattr(blocks, "BLOCK_ROWS", 101)
-                workspace = Workspace(folder / "reusing", threads, table_cache=shared)
+                workspace = Workspace(folder / "reusing", threads, store=WorkStore(shared))
                 reusing = answers.answer(step.request, "odd", tables["odd"], Limits(), workspace)
             assert reusing.summary.encode() == afresh["odd"].summary.encode(), (number, step.name)
             assert np.array_equal(reusing.sums, afresh["odd"].sums), (number, step.name)
@@ -90,9 +91,10 @@ def test_the_standing_profile_is_the_same_from_the_common_files(tmp_path, monkey
     afresh = standing_profile(table, table.kinds, Limits(), Workspace(tmp_path))
     pairs = count_pairs(table, afresh, Limits(), Workspace(tmp_path))
     monkeypatch.setattr(cache, "LEAST_ROWS", 0)
-    assert count_pairs(table, afresh, Limits(), Workspace(tmp_path, 2, table_cache=tmp_path)) == pairs
+    assert count_pairs(table, afresh, Limits(), Workspace(tmp_path, 2, store=WorkStore(tmp_path))) == pairs
     assert (
-        standing_profile(table, table.kinds, Limits(), Workspace(tmp_path, 2, table_cache=tmp_path)) == afresh
+        standing_profile(table, table.kinds, Limits(), Workspace(tmp_path, 2, store=WorkStore(tmp_path)))
+        == afresh
     )
     assert any(tmp_path.glob("places-*"))
 

@@ -22,6 +22,7 @@ from fedeffect.cohort.flat.selection import Census
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, PatientSample
 from fedeffect.cohort.rows import Block
+from fedeffect.cohort.store import Pieces
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.designs.models import models_of
@@ -198,12 +199,12 @@ def encoded_cohort(
     """Raises NotEstimable for a site with too few patients, or with a column that cannot be used."""
     question, encoding = header.question, header.encoding
     assert encoding is not None
-    vetted = vet(header, table, limits, workspace.memo)
+    vetted = vet(header, table, limits, workspace.store)
     faults = sorted(vetted.miscoded), sorted(vetted.unrecorded), vetted.dictionary
-    name = sha256(msgspec.msgpack.encode([_FORMAT, question, faults, encoding, repr(limits), table.rows]))
-    path = workspace.folder / f"cohort-{name[:32]}"
     packer = None
-    if not path.exists():
+
+    def pieces() -> Pieces:
+        nonlocal packer
         members = CohortMembership(question, table)
         (census := members.census()).check(limits)
         unforeseen.check_outcomes(question, encoding, census, limits)
@@ -211,9 +212,11 @@ def encoded_cohort(
         encoder = Encoder.of(question, encoding, sample, vetted, limits, workspace)
         columns = CovariateCodes(coders(encoder), table, workspace)
         packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
-        spill.create(
-            path, packer.leading(workspace), msgspec.msgpack.encode(_Note(census, encoder, packer.stops()))
-        )
+        note = msgspec.msgpack.encode(_Note(census, encoder, packer.stops()))
+        return spill.pieces(packer.leading(workspace), note)
+
+    key = msgspec.msgpack.encode([_FORMAT, question, faults, encoding, repr(limits), table.rows])
+    path = workspace.file("cohort", key, pieces)
     with closing(
         EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer, limits)
     ) as cohort:

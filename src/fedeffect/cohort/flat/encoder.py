@@ -82,7 +82,7 @@ class Encoder:
         faults = [sorted(each) for each in (vetted.miscoded, vetted.unrecorded, vetted.checked)]
         key = sha256(msgpack.encode([core, encoding, faults, vetted.dictionary]))
         make = partial(cls._of_covariates, core, encoding, sample, vetted, limits, workspace)
-        found = workspace.memo.recall(("encoder", key, limits), make)
+        found = workspace.store.recall(("encoder", key, limits), make)
 
         study = counted_by(question), question.derived or {}
         odd = set(found.odd)

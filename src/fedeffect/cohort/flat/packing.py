@@ -153,8 +153,7 @@ def _lots(seed: int, table: Table, start: int, stop: int) -> Bytes:
 def _lot_places(seed: int, table: Table) -> FixedWidthFile | None:
     if not (table_cache := TableCache.behind(table)):
         return None
-    if not (path := table_cache.path("lots", seed)).exists():
-        table_cache.write(path, partial(_lots, seed, table))
+    path = table_cache.file("lots", seed, lambda: table_cache.by_row(partial(_lots, seed, table)))
     return FixedWidthFile.at(path, table.rows)
 
 

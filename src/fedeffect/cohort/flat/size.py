@@ -21,7 +21,7 @@ def count_cohort_rows(header: Header, site: str, table: Table, limits: Limits, w
     question = selection_of(header.question)
     header = replace(header, question=question)
     table = StudyTable(table, header, site, workspace)
-    vet(header, table, limits, workspace.memo)
+    vet(header, table, limits, workspace.store)
     rows = 0
     for span in spans(table):
         workspace.checkpoint()

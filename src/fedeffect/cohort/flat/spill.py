@@ -27,13 +27,8 @@ class _Index(msgspec.Struct, frozen=True):
     note: bytes
 
 
-def create(path: Path, chunks: Iterable[Fields], note: bytes) -> None:
-    """The file takes its name only when whole. It is not synced, as most are soon deleted."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    checked.write(path, _pieces(chunks, note))
-
-
-def _pieces(chunks: Iterable[Fields], note: bytes) -> Iterator[NDArray[Any] | bytes]:
+def pieces(chunks: Iterable[Fields], note: bytes = b"") -> Iterator[NDArray[Any] | bytes]:
+    """What to write."""
     written, kinds, offset = [], [], 0
     for fields in chunks:
         offsets, widths = [], tuple(field.shape[1] for field in fields)

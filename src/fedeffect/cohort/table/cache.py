@@ -11,12 +11,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedeffect.cohort.store import Pieces, WorkStore
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.exact.message import canonical_json, sha256
+from fedeffect.exact.message import canonical_json
 from fedeffect.exact.random import Keys
 from fedeffect.study.computing import offsets_of
 from fedeffect.study.table import Listed, Table, Values
-from fedeffect.support import checked
 
 LEAST_ROWS = 50_000
 """A judgement: with fewer rows, opening a file takes about as long as the work that it saves."""
@@ -26,7 +26,7 @@ _ROWS = 131_072  # at a time; a whole number of bytes of bits
 
 @dataclass(frozen=True)
 class TableCache:
-    folder: Path
+    store: WorkStore
     rows: int
     derived: tuple[tuple[str, str], ...] = ()
     """A study's derived columns. Another study may give the same names to other formulas."""
@@ -34,10 +34,9 @@ class TableCache:
     @classmethod
     def of(cls, table: Table, workspace: Workspace) -> "TableCache | None":
         """None if the site lends no folder, or the table is too small to gain from one."""
-        if workspace.table_cache is None or table.rows < LEAST_ROWS:
-            return None
-        workspace.table_cache.mkdir(parents=True, exist_ok=True)
-        return cls(workspace.table_cache, table.rows)
+        return (
+            cls(workspace.store, table.rows) if workspace.store.folder and table.rows >= LEAST_ROWS else None
+        )
 
     @classmethod
     def behind(cls, table: Table) -> "TableCache | None":
@@ -45,15 +44,19 @@ class TableCache:
         return table.table_cache if isinstance(table, CachedTable) else None
 
     def path(self, kind: str, key: object) -> Path:
-        named = canonical_json(key)
-        if any(canonical_json(name)[1:-1] in named for name, _ in self.derived):
-            named += canonical_json(self.derived)
-        return self.folder / f"{kind}-{sha256(named)[:32]}"
+        return self.store.path(kind, self._named(key))
 
-    def write(self, path: Path, piece: Callable[[int, int], NDArray[Any]]) -> None:
-        """Writes `piece(start, stop)` for all rows: atomically, as two studies may make the same file."""
-        starts = range(0, self.rows, _ROWS)
-        checked.write(path, (piece(start, min(start + _ROWS, self.rows)) for start in starts))
+    def file(self, kind: str, key: object, make: Callable[[], Pieces]) -> Path:
+        return self.store.file(kind, self._named(key), make)
+
+    def by_row(self, piece: Callable[[int, int], NDArray[Any]]) -> Pieces:
+        """`piece(start, stop)`, for all the rows."""
+        return (piece(start, min(start + _ROWS, self.rows)) for start in range(0, self.rows, _ROWS))
+
+    def _named(self, key: object) -> bytes:
+        named = canonical_json(key)
+        is_derived = any(canonical_json(name)[1:-1] in named for name, _ in self.derived)
+        return named + canonical_json(self.derived) if is_derived else named
 
 
 class CachedTable:

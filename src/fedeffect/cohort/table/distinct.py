@@ -31,8 +31,7 @@ class Distinct:
             return cls(listed.values, listed.places, listed.counts)
         if not (table_cache := TableCache.behind(table)):
             return None
-        if not (listing := table_cache.path("values", column)).exists():
-            checked.write(listing, _list(column, table, table_cache))
+        listing = table_cache.file("values", column, lambda: _list(column, table, table_cache))
         values, counts = checked.read(listing).view(np.int64).reshape(2, -1)
         if not len(values):
             return None
@@ -56,7 +55,7 @@ def _list(column: str, table: Table, table_cache: TableCache) -> list[NDArray[np
             return numbering.places(numbers).astype(dtype, copy=False)
 
         try:
-            table_cache.write(table_cache.path("places", column), places)
+            checked.write(table_cache.path("places", column), table_cache.by_row(places))
         except OverflowError:
             continue
         return [numbering.values, numbering.counts]

@@ -22,8 +22,7 @@ class Masks:
         """`compute` gives (count, rows) for a range of rows, and `key` names all that it depends on."""
         self._rows, self._count, self._compute, self._stored = table.rows, count, compute, None
         if keep and (table_cache := TableCache.behind(table)):
-            if not (path := table_cache.path("bits", key)).exists():
-                checked.write(path, [self._computed(0, table.rows)])
+            path = table_cache.file("bits", key, lambda: [self._computed(0, table.rows)])
             self._stored = path, checked.Checksums.stored_in(path)
 
     def read(self, start: int, stop: int, count: int | None = None) -> Words:

@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import msgpack
 
 from fedeffect.cohort.flat.encoder import Vetted
-from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.table.study_table import StudyTable
 from fedeffect.cohort.vetting import (
     blanks,
@@ -34,7 +34,7 @@ from fedeffect.study.roles import every_test, formulas, uses
 from fedeffect.study.table import Table
 
 
-def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
+def vet(header: Header, table: Table, limits: Limits, store: WorkStore) -> Vetted:
     """Raises NotEstimable, or returns the faults with which the site can stay in the study."""
     if not header.question.intake.is_mapped:
         return Vetted(frozenset(), frozenset())
@@ -46,10 +46,10 @@ def vet(header: Header, table: Table, limits: Limits, memo: Memo) -> Vetted:
         table,
         stored,
         limits,
-        memo.recall(("descriptions", limits), dict),
+        store.recall(("descriptions", limits), dict),
     )
     key = sha256(msgpack.encode([header.question, header.dictionary, header.conventions, site]))
-    return memo.recall(("vetted", key, limits), lambda: _vet(header, inquiry))
+    return store.recall(("vetted", key, limits), lambda: _vet(header, inquiry))
 
 
 def _vet(header: Header, inquiry: Inquiry) -> Vetted:

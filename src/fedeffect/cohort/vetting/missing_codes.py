@@ -12,8 +12,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect.cohort.flat.selection import numbers
-from fedeffect.cohort.memo import Memo
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, in_order
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.vetting.inquiry import ADJUSTED, Batch, Inquiry, as_numbers
 from fedeffect.dictionary.fillers import CODES, LEAST_VALUES, MOST_MISREAD, codes_among, has_pile_of_zeros
 from fedeffect.dictionary.lines import add, line
@@ -166,7 +166,9 @@ def _third_answers(inquiry: Inquiry, column: str) -> list[float]:
     return [*distinct[usual].tolist()] if distinct[~usual].tolist() in ([0, 1], [1, 2]) else []
 
 
-def with_stray_codes(dictionary: Dictionary, question: Question, table: Table, memo: Memo) -> Dictionary:
+def with_stray_codes(
+    dictionary: Dictionary, question: Question, table: Table, store: WorkStore
+) -> Dictionary:
     """The dictionary, with a continuous outcome's codes as `missing`, if too few have them to be asked about.
 
     A few true values of -1 would be lost so, and a few false ones do little harm, so that one is left.
@@ -177,7 +179,7 @@ def with_stray_codes(dictionary: Dictionary, question: Question, table: Table, m
         if is_settled(entry):
             continue
         origin = origin_of(table, column)
-        codes = memo.recall(
+        codes = store.recall(
             ("codes", column, repr(entry), origin), partial(_whole_column_codes, table, column, origin)
         )
         low, high = entry.range or (0, 0)

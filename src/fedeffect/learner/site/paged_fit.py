@@ -7,30 +7,20 @@ journal/pages-score-themselves.md has the trials.
 import threading
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from itertools import chain, groupby, pairwise
 
 from fedeffect.cohort import blocks
 from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.model_rows import Cohort
-from fedeffect.cohort.workspace import Workspace
 from fedeffect.learner.interface import Fitted, Result
-from fedeffect.learner.site.pages import Page, pages
+from fedeffect.learner.site.pages import pages
 from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.site_fit import SiteModels, fit_site
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.support import checkpoints
 
 _BYTES_EACH_CODE, _BYTES_EACH_MODEL = 6, 400  # of a row, at the height of its page's work, and generous
-
-
-@dataclass(frozen=True)
-class _Alone(Page):
-    """A page that has one thread to itself."""
-
-    @property
-    def workspace(self) -> Workspace:
-        return replace(self.cohort.workspace, threads=1)
 
 
 class PagedFit:
@@ -41,17 +31,14 @@ class PagedFit:
         self._problem, self._cohort = shared.problem, cohort
         self._pages = pages(cohort, shared.problem, cohort.rows)
         self._starts = [page.start for page in self._pages]
-        sample, memo = Sample.of(self._pages[0], shared.problem), cohort.workspace.memo
-        self._models: dict[int, SiteModels] = memo.recall(
-            ("site fit", key), lambda: {0: fit_site(shared, cohort, sample)}
-        )
-        self._leading = self._models[0].fitted(sample)
+        sample, self._key = Sample.of(self._pages[0], shared.problem), key
+        self._first = self._recall(0, lambda: fit_site(shared, cohort, sample))
+        self._leading = self._first.fitted(sample)
         self._latest = threading.local()
 
     @property
     def freedom(self) -> float:
-        first = self._models[0]
-        return first.freedom + (len(self._pages) - 1) * first.effects.shape[1]
+        return self._first.freedom + (len(self._pages) - 1) * self._first.effects.shape[1]
 
     def of_rows(self, start: int, stop: int) -> Fitted:
         numbers = range(bisect_right(self._starts, start) - 1, bisect_left(self._starts, stop))
@@ -88,8 +75,9 @@ class PagedFit:
         latest: dict[int, Fitted] = vars(self._latest).setdefault("page", {})
         if at not in latest:
             latest.clear()
-            sample = Sample.of(_Alone(**vars(self._pages[at])), self._problem)
-            if at not in self._models:
-                self._models[at] = self._models[0].refitted(sample)
-            latest[at] = self._models[at].fitted(sample)
+            sample = Sample.of(self._pages[at], self._problem)
+            latest[at] = self._recall(at, lambda: self._first.refitted(sample)).fitted(sample)
         return latest[at]
+
+    def _recall(self, page: int, fit: Callable[[], SiteModels]) -> SiteModels:
+        return self._cohort.workspace.store.recall(("site fit", self._key, page), fit)

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.flat.selection import first_rows
-from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.store import WorkStore
 from fedeffect.dictionary.lines import add, assignment
 from fedeffect.dictionary.usual_names import AGE, SEX, is_named_for
 from fedeffect.disclosure.decisions import is_enough
@@ -37,7 +37,9 @@ _Pairs = NDArray[np.intp]
 """Two rows of places."""
 
 
-def check(header: Header, site: str, table: Snapshot, policy: Policy, limits: Limits, memo: Memo) -> None:
+def check(
+    header: Header, site: str, table: Snapshot, policy: Policy, limits: Limits, store: WorkStore
+) -> None:
     """`table` has all the site's columns, and not only the study's."""
     dictionary = header.dictionary
     if dictionary.identifier in table.kinds:
@@ -49,7 +51,7 @@ def check(header: Header, site: str, table: Snapshot, policy: Policy, limits: Li
         return
     used = frozenset(column for _, column in uses(header.question))
     others = table.kinds.keys() - used
-    for column in memo.recall(("repeats", used, limits), lambda: suspects(table, used, others, limits)):
+    for column in store.recall(("repeats", used, limits), lambda: suspects(table, used, others, limits)):
         if policy.columns.roles(column) and not re.search(r"\d", column):  # the gate lets no number out
             raise NotEstimable(doubt(column))
         raise NotEstimable(

@@ -19,7 +19,7 @@ from typing import Any
 
 import threadpoolctl
 
-from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
@@ -102,7 +102,7 @@ class Offloader:
             context = multiprocessing.get_context("spawn")
             self._shared = context.RawValue(_Shared)
             self._pool = ProcessPoolExecutor(1, context, _begin, (self._shared, RELEASE))
-        shared, lent = self._shared, (workspace.folder, workspace.threads, workspace.table_cache)
+        shared, lent = self._shared, (workspace.folder, workspace.threads, workspace.store.folder)
         shared.stop, shared.crowded, shared.room_bytes = False, True, checkpoints.room_bytes()
         reply = self._pool.submit(_reply, task, *lent)
         manager: Any = self._pool._executor_manager_thread
@@ -155,14 +155,10 @@ def _exit_with_node() -> None:
     os._exit(0)
 
 
-def _reply(
-    task: tuple[Any, ...], folder: Path, threads: int, table_cache: Path | None
-) -> Draft | Refused | None:
+def _reply(task: tuple[Any, ...], folder: Path, threads: int, common: Path | None) -> Draft | Refused | None:
     """Runs in the child. None for any fault: the node then repeats the task, and handles the fault itself."""
     request, site, table, limits = task
-    workspace = Workspace(
-        folder, threads, _checkpoint, table_cache, _memo(table_cache), lambda: _shared.crowded
-    )
+    workspace = Workspace(folder, threads, _checkpoint, _store(common), lambda: _shared.crowded)
     try:
         with checkpoints.watched(_checkpoint, lambda: _shared.room_bytes):
             return answers.answer(Message.decode(request), site, table, limits, workspace)
@@ -180,6 +176,6 @@ def _checkpoint() -> None:
 
 
 @lru_cache(maxsize=1)
-def _memo(table_cache: Path | None) -> Memo:
-    """The cache folder stands for the version of the table."""
-    return Memo()
+def _store(common: Path | None) -> WorkStore:
+    """The folder stands for the version of the table."""
+    return WorkStore(common)

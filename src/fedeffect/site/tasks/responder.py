@@ -164,9 +164,7 @@ class Responder:
             lent = self._workspaces.lend(_REGISTRATION, table.version, policy.resources, lambda: True)
             profiled = partial(catalogue.registration, table, allowed, selecting, limits)
             try:
-                self._offers = {
-                    key: profiled(Workspace(lent.folder, lent.threads, table_cache=lent.table_cache))
-                }
+                self._offers = {key: profiled(Workspace(lent.folder, lent.threads, store=lent.store))}
             except OSError:  # the cached files only save time, and a full disk must not keep a site out
                 self._offers = {key: profiled(Workspace(lent.folder))}
             give_back()  # a new table has been read
@@ -427,7 +425,7 @@ class Responder:
         limits = self._home.limits(policy, snapshot.version, seating)
         header, question, study = header_of(request), question_of(request), _study_of(request)
         if isinstance(snapshot, Snapshot):
-            repeats.check(header, self._site, snapshot, policy, limits, workspace.memo)
+            repeats.check(header, self._site, snapshot, policy, limits, workspace.store)
         check = self._check(snapshot, policy, aside)
         noise = USUAL if header.dry_run else self._admitted_noise(task, study, snapshot.version, check)
         if header.step != "profile":

@@ -7,13 +7,12 @@ from, so they cannot be read for another version, and are deleted with it.
 import os
 import shutil
 import time
-from collections import defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
-from fedeffect.cohort.memo import Memo
+from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.message import sha256
 from fedeffect.site.access.policy import Resources
@@ -72,7 +71,7 @@ class Workspaces:
         Another release may compute them otherwise, so each release has folders of its own.
         """
         self._folder = folder
-        self._memos: defaultdict[str, Memo] = defaultdict(Memo)
+        self._stores: dict[str, WorkStore] = {}
         folder.mkdir(exist_ok=True)
         for unfinished in folder.rglob(f"{UNFINISHED}*"):
             unfinished.unlink()
@@ -89,12 +88,12 @@ class Workspaces:
         folder = self._folder / _of_release(version) / _name(study)
         folder.mkdir(parents=True, exist_ok=True)
         folder.touch()
-        table_cache = folder.with_name(_TABLE_CACHE)
-        return Workspace(folder, threads(resources), checkpoint, table_cache, self._memos[version], crowded)
+        store = self._stores.setdefault(version, WorkStore(folder.with_name(_TABLE_CACHE)))
+        return Workspace(folder, threads(resources), checkpoint, store, crowded)
 
     def free_memory(self) -> None:
-        for memo in self._memos.values():
-            memo.clear()
+        for store in self._stores.values():
+            store.forget()
 
     def drop(self, study: str) -> None:
         for folder in self._folder.glob(f"*/{_name(study)}"):
@@ -106,8 +105,8 @@ class Workspaces:
             shutil.rmtree(file.parent, ignore_errors=True)
 
     def keep_versions(self, versions: Collection[str]) -> None:
-        for version in self._memos.keys() - versions:
-            del self._memos[version]
+        for version in self._stores.keys() - versions:
+            del self._stores[version]
         for folder in self._folder.iterdir():
             if folder.name not in map(_of_release, versions):
                 shutil.rmtree(folder)

@@ -8,8 +8,9 @@ import numpy as np
 from fedeffect.cohort import blocks
 from fedeffect.cohort.flat import spill
 from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
+from fedeffect.cohort.store import Pieces
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.message import Message, sha256
+from fedeffect.exact.message import Message
 from fedeffect.exact.sparse import SparseFlags, Whole
 from fedeffect.learner.site.pages import Page
 from fedeffect.messages.learner.sparse.columns import Histories
@@ -58,7 +59,7 @@ class CohortHistory:
             firsts = (self.cohort.read(*span).first for span in spans(self.cohort.rows))
             return np.flatnonzero(np.concatenate([*firsts, [True]]))
 
-        return self.cohort.workspace.memo.recall((self.name, "first rows"), found)
+        return self.cohort.workspace.store.recall((self.name, "first rows"), found)
 
     def shares(self, start: int, stop: int) -> Floats:
         """For each of these rows, one over the number of its patient's rows."""
@@ -92,10 +93,11 @@ class CohortHistory:
     def kept(self, key: Message, rows: int, fields: Callable[[int, int], spill.Fields]) -> spill.Spill:
         """A chunk for each block of the leading rows. It is made once for a key, and kept on disk."""
         workspace = self.cohort.workspace
-        path = workspace.folder / f"sparse-{sha256(self.name.encode() + key.encode())[:32]}"
-        if not path.exists():
-            spill.create(path, blocks.each_block(fields, spans(rows), workspace), b"")
-        return spill.Spill(path)
+
+        def pieces() -> Pieces:
+            return spill.pieces(blocks.each_block(fields, spans(rows), workspace))
+
+        return spill.Spill(workspace.file("sparse", self.name.encode() + key.encode(), pieces))
 
 
 def spans(rows: int) -> list[blocks.Span]:

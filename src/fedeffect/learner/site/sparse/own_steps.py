@@ -43,7 +43,7 @@ _TINY = 1e-12
 def with_own_steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: Problem) -> Scored:
     """The cohort, with its score for treatment moved. `problem` is the sparse stage's."""
     key = Message({"own steps": sha256(model.message().encode())})
-    steps = scored.workspace.memo.recall(
+    steps = scored.workspace.store.recall(
         (source.name, key.encode()), lambda: _steps(scored, model, source, problem)
     )
 
