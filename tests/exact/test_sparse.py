@@ -39,12 +39,7 @@ def test_every_operation_equals_the_dense_one(density):
         assert flags.row_sums(by_column).tolist() == (by_column @ dense.T).tolist()
         assert flags.column_sums(by_row.astype(float)).tolist() == (by_row @ dense).tolist()
 
-    kept = np.array([0, 3, 4, 19], np.int32)
-    assert_holds(flags.only(kept), dense[:, kept])
     assert_holds(SparseFlags.stacked([compressed(dense[:7]), compressed(dense[7:])]), dense)
-    levels = rng.integers(0, 3, (60, 2), np.int32)
-    added = np.eye(3, dtype=bool)[levels].reshape(60, 6)
-    assert_holds(flags.extended(levels + np.int32([0, 3]), 6), np.hstack([dense, added]))
 
 
 @pytest.mark.parametrize("largest", [2**10, 2**24, 2**26, 2**27, 2**31])

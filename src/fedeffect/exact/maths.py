@@ -113,7 +113,9 @@ def logit(p: ArrayLike) -> Floats:
 def sin(x: ArrayLike) -> Floats:
     half_turns = np.rint(floats(x) / math.pi)
     rest = floats(x) - half_turns * math.pi
-    return (1 - 2 * (half_turns % 2)) * rest * _polynomial(_SINE_SERIES, rest * rest)
+    return (
+        (1 - 2 * (half_turns - 2 * np.floor(half_turns / 2))) * rest * _polynomial(_SINE_SERIES, rest * rest)
+    )
 
 
 def cos(x: ArrayLike) -> Floats:

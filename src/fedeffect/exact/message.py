@@ -33,8 +33,10 @@ class _Header(msgspec.Struct, forbid_unknown_fields=True):
 
 def canonical_json(value: object) -> bytes:
     """Sorted keys, no spaces, shortest round-trip floats, and no NaN or infinity."""
-    plain = msgspec.to_builtins(value)
-    return json.dumps(plain, sort_keys=True, separators=(",", ":"), allow_nan=False).encode()
+    plain = msgspec.to_builtins(value)  # which also refuses a value that holds itself
+    return json.dumps(
+        plain, sort_keys=True, separators=(",", ":"), allow_nan=False, check_circular=False
+    ).encode()
 
 
 def sha256(data: bytes) -> str:

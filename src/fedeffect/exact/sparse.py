@@ -37,34 +37,6 @@ class SparseFlags:
     def lengths(self) -> Whole:
         return np.diff(self.starts)
 
-    def extended(
-        self, columns: NDArray[np.int32], width: int, kept: NDArray[np.int32] | None = None
-    ) -> "SparseFlags":
-        """With `width` more columns, of which every row has as many: `columns` is (rows, that many).
-
-        Only those that are `kept` remain. They must rise, and are numbered by their places.
-        """
-        kept = np.arange(self.width + width, dtype=np.int32) if kept is None else kept
-        places = np.full(self.width + width, -1, np.int32)
-        places[kept] = np.arange(len(kept))
-        added = columns + self.width
-        if native.kernels:
-            starts = np.empty_like(self.starts)
-            moved = np.empty(len(self.columns) + added.size, np.int32)
-            given = self.starts, self.columns.astype(np.int32, copy=False), places, added
-            native.kernels.moved_flags(*native.dense(*given), starts, moved)
-            return SparseFlags(starts, moved[: starts[-1]], len(kept))
-        each = added.shape[1]
-        moved = places.take(
-            np.insert(self.columns.astype(np.int32), np.repeat(self.starts[1:], each), added.ravel())
-        )
-        entries = np.flatnonzero(moved >= 0)
-        starts = np.searchsorted(entries, self.starts + each * np.arange(len(self.starts)))
-        return SparseFlags(starts, moved[entries], len(kept))
-
-    def only(self, kept: NDArray[np.int32]) -> "SparseFlags":
-        return self.extended(np.zeros((len(self.starts) - 1, 0), np.int32), 0, kept)
-
     def row_sums(self, values: Whole) -> Whole:
         """For each row, the sum of its columns' values. They may be (functions, columns)."""
         table = np.atleast_2d(values)

@@ -51,6 +51,15 @@ class Spill:
         self._index = msgspec.msgpack.decode(self._read(end - length, length).data, type=_Index)
         self.chunks, self.note = len(self._index.chunks), self._index.note
 
+    def widths(self, field: int) -> list[int]:
+        return [chunk.widths[field] for chunk in self._index.chunks]
+
+    def stretch(self, number: int, field: int, start: int, stop: int) -> NDArray[Any]:
+        """A part of the field's first line."""
+        dtype = np.dtype(self._index.fields[field][0])
+        offset = self._index.chunks[number].offsets[field] + start * dtype.itemsize
+        return self._read(offset, (stop - start) * dtype.itemsize).view(dtype)
+
     def field(self, number: int, field: int) -> NDArray[Any]:
         chunk = self._index.chunks[number]
         (dtype, count), width = self._index.fields[field], chunk.widths[field]

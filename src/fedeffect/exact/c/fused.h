@@ -77,12 +77,15 @@ KERNEL Status step_by_row(const Step *step, const Slot *slots, const Lines *arra
     char *line = array->at + step->line * array->stride;
     if (step->op == LOAD) {
         for (Size at = 0; at < count * array->size; at += 64) __builtin_prefetch(line + (row + count) * array->size + at, 0, 2);
-        return load_line(line + row * array->size, array->type, count, to), DONE;
+        if ((char *)to != line + row * array->size) load_line(line + row * array->size, array->type, count, to);
+        return DONE;
     }
     const double *restrict x = spread(slots[step->operands[0]], spare[0]), *table = (const double *)line;
     uint64_t sum = 0;
     switch (step->op) {
-    case STORE: store_line(x, array->type, count, line + row * array->size); break;
+    case STORE:
+        if ((const char *)x != line + row * array->size) store_line(x, array->type, count, line + row * array->size);
+        break;
     case SUM:
         for (Size i = 0; i < count; i++) sum += wide(x[i]);
         *(uint64_t *)line += sum;
@@ -119,7 +122,12 @@ KERNEL Status evaluate(const Step *steps, Size length, Size constants, Size room
         const Size count = least(FUSED_ROWS, rows - row), vectors = round_up(count, DOUBLES) / DOUBLES;
         for (const Step *step = steps + constants; status == DONE && step < steps + length; step++) {
             Slot first = slots[step->operands[0]], second = slots[step->operands[1]], third = slots[step->operands[2]];
-            double *to = (double *)slots[step->to].at;
+            /* A whole tile of doubles is read where it lies, and is written straight to the array that it is for. */
+            const Step *moving = step->op != LOAD && step + 1 < steps + length && step[1].op == STORE && step[1].operands[0] == step->to ? step + 1 : step;
+            const Lines *array = arrays + moving->array;
+            const int is_direct = (moving->op == LOAD || moving > step) && array->type == 'd' && count == FUSED_ROWS;
+            double *to = is_direct ? (double *)(array->at + moving->line * array->stride) + row : (double *)(tiles + (step->to - constants) * FUSED_VECTORS);
+            slots[step->to].at = (Doubles *)to;
             switch (step->op) {
                 BY_VECTOR(ABSOLUTE, (Doubles)((Longs)a & INT64_MAX))
                 BY_VECTOR(ADD, a + b)

@@ -22,31 +22,6 @@ FUNCTION(flag_column_sums, "qs in qkr qkw!") { return flag_products(call, 0); }
 
 FUNCTION(short_flag_column_sums, "qs Hn qkr qkw!") { return flag_products(call, 0); }
 
-FUNCTION(moved_flags, "qs in iw ire qs! io!") {
-    const int64_t *starts = ARRAY(0);
-    const int32_t *places = ARRAY(2);
-    int64_t *new_starts = ARRAY(4);
-    int32_t *moved = ARRAY(5);
-    const Size rows = SIZE('r'), each = SIZE('e'), width = SIZE('w');
-    if (SIZE('s') != rows + 1 || SIZE('o') < SIZE('n') + rows * each || !rises_within(starts, rows + 1, SIZE('n')))
-        return OUT_OF_RANGE;
-    Size count = new_starts[0] = 0;
-    for (Size row = 0; row < rows; row++) {
-        const uint32_t *pieces[] = {(uint32_t *)ARRAY(1) + starts[row], (uint32_t *)ARRAY(3) + row * each};
-        const Size lengths[] = {starts[row + 1] - starts[row], each};
-        for (int piece = 0; piece < 2; piece++) {
-            for (const uint32_t *column = pieces[piece], *stop = column + lengths[piece]; column < stop; column++) {
-                if (*column >= width) return OUT_OF_RANGE;
-                const int32_t place = places[*column];
-                moved[count] = place;
-                count += place >= 0;
-            }
-        }
-        new_starts[row + 1] = count;
-    }
-    return DONE;
-}
-
 FUNCTION(history_flags, "qr qr In ic Bw qs! io!") {
     const int64_t *firsts = ARRAY(0), *stops = ARRAY(1);
     const uint32_t *entries = ARRAY(2);

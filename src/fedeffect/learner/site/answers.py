@@ -15,9 +15,10 @@ from fedeffect.exact.message import Message
 from fedeffect.learner.site.balancing import Balancing
 from fedeffect.learner.site.noise_floor import further_noise, squares
 from fedeffect.learner.site.own_effects import OwnDesign, OwnFit, fit_own
-from fedeffect.learner.site.pages import Page, Sums, added, pages
+from fedeffect.learner.site.pages import Page
 from fedeffect.learner.site.passes import Sample, rounded
 from fedeffect.learner.site.predictions import Predictions, in_parts
+from fedeffect.learner.site.stages import Sums, packed, page_sums
 from fedeffect.messages.learner.linear import Index
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.quadratic import factorise
@@ -27,25 +28,26 @@ from fedeffect.messages.learner.survey import Survey
 from fedeffect.support import checkpoints
 
 _LEAST_WEIGHT = 0.1  # of a row in the curvature, as a share of the mean
+_SQUARED = "squared "
 _BYTES_PER_SUM = 48  # to work one out and seal it: journal/wide-studies.md
 
 
 def answer(request: Request, cohort: Cohort) -> Draft:
     """Exact sums in the request's layout. They still need the floor and the noise."""
-    problem = request.models.problem
     checkpoints.claim(_BYTES_PER_SUM * request.layout.size)
 
-    def of_page(page: Page) -> tuple[Sums, Sums]:
-        sample = Sample.of(page, problem)
+    def of_page(_: Page, sample: Sample) -> Sums:
         sums, squared = _sums(request, sample)
-        return sums | {"arms": floats(sample.patients)}, squared
+        return (
+            sums | {_SQUARED + name: each for name, each in squared.items()} | {"rows": floats(sample.rows)}
+        )
 
-    read = pages(cohort, problem, request.rows)
-    sums, squared = map(added, zip(*map(of_page, read), strict=True))
+    sums = page_sums(of_page, cohort, request.models.problem, request.rows)
     for name in sums.keys() & {"own squares", "own freedom"}:  # in which a site counts once
-        sums[name] /= len(read)
-    further = further_noise(request.layout, squared, read[-1].stop)
-    return Draft(Message(), sums=request.layout.pack(sums.pop("arms"), sums), further_noise=further)
+        sums[name] /= sums["pages"]
+    squared = {name.removeprefix(_SQUARED): each for name, each in sums.items() if name.startswith(_SQUARED)}
+    further = further_noise(request.layout, squared, int(sums["rows"]))
+    return Draft(Message(), sums=packed(request.layout, sums), further_noise=further)
 
 
 def _sums(request: Request, sample: Sample) -> tuple[Sums, Sums]:

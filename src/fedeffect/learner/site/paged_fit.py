@@ -7,7 +7,6 @@ journal/pages-score-themselves.md has the trials.
 import threading
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Hashable, Iterator, Sequence
-from dataclasses import replace
 from itertools import chain, groupby, pairwise
 
 from fedeffect.cohort import blocks
@@ -17,10 +16,8 @@ from fedeffect.learner.interface import Fitted, Result
 from fedeffect.learner.site.pages import pages
 from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.site_fit import SiteModels, fit_site
+from fedeffect.learner.site.stages import side_by_side
 from fedeffect.messages.learner.models import SharedModels
-from fedeffect.support import checkpoints
-
-_BYTES_EACH_CODE, _BYTES_EACH_MODEL = 6, 400  # of a row, at the height of its page's work, and generous
 
 
 class PagedFit:
@@ -53,13 +50,7 @@ class PagedFit:
         """A thread takes a block of the first page, or the whole of a later one."""
         cuts = pairwise(sorted({*(start for start in self._starts if start < spans[-1][1]), *chain(*spans)}))
         runs = [list(run) for _, run in groupby(cuts, self._run_of)]
-        workspace = self._cohort.workspace
-        if len(self._pages) > 1:
-            row_bytes = _BYTES_EACH_CODE * len(self._problem.covariates) + _BYTES_EACH_MODEL * len(
-                self._problem.models
-            )
-            room = checkpoints.room_bytes() / (row_bytes * self._pages[0].rows)
-            workspace = replace(workspace, threads=int(max(min(workspace.threads, room), 1)))
+        workspace = side_by_side(self._pages[0], self._problem)
 
         def of_run(run: list[Span]) -> list[Result]:
             return [work(*span, self.of_rows(*span)) for span in run]

@@ -4,15 +4,11 @@ Rows are in a random order, so each page is a uniform sample. It is fitted as if
 journal/fits-in-pages.md has the trials.
 """
 
-from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import pairwise
 
 from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
-from fedeffect.exact.maths import Floats
 from fedeffect.messages.learner.regressions import Problem
-
-Sums = dict[str, Floats]
 
 PAGE_ROWS = 1 << 18
 _MOST_CODES = 1 << 26  # in a page
@@ -40,13 +36,6 @@ def pages(cohort: Cohort, problem: Problem, most: int) -> list[Page]:
         starts[-1] = (starts[-2] + rows) // 2
     cuts = {_first_row_of_patient(cohort, start) for start in starts[1:]} - {0}
     return [Page(cohort, *span) for span in pairwise([0, *sorted(cuts), rows])]
-
-
-def added(of_pages: Iterable[Sums]) -> Sums:
-    sums: Sums = {}
-    for page in of_pages:
-        sums = {name: sums[name] + page[name] for name in page} if sums else page
-    return sums
 
 
 def _first_row_of_patient(cohort: Cohort, row: int) -> int:

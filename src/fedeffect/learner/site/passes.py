@@ -31,7 +31,7 @@ Result = TypeVar("Result")
 BLOCK_ROWS = 4096
 _FEATURES_EACH = 1 << 24
 """Rows times features in one call of a kernel. It takes some milliseconds, which is worth a thread."""
-_DITHER = Stream("dither").integers(256, 1 << 13).astype(np.int16)
+_DITHER = np.tile(Stream("dither").integers(256, 1 << 13).astype(np.int16), 32)
 
 
 @dataclass(frozen=True)
@@ -157,7 +157,9 @@ def grams(features: Features, places: Index | None, scales: Floats, weights: Flo
 
 def _weighing(weights: Floats) -> tuple[Shorts, Shorts, Floats]:
     largest = np.maximum(weights.max(axis=1, keepdims=True), 1e-12)
-    return _roots(weights, largest), np.resize(_DITHER, weights.shape[1]), largest[..., None] / FULL_SCALE**2
+    rows = weights.shape[1]
+    dither = _DITHER[:rows] if rows <= len(_DITHER) else np.resize(_DITHER, rows)
+    return _roots(weights, largest), dither, largest[..., None] / FULL_SCALE**2
 
 
 @fused

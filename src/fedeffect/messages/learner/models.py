@@ -7,6 +7,7 @@ standard units, in which a line is a normal score and a step is 0 or 1.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +29,7 @@ from fedeffect.support.caching import cached_property
 INTERCEPT, ARM, FIRST_LINE = 0, 1, 2
 """Places among the terms."""
 
+_NO_COLUMN = 1 << 62  # stands for a unit's index, which may be larger
 _LEAST_CHANCE = 0.02
 """In a weight, an arm's chance is at least this times that arm's share of the patients."""
 LEADING = 48
@@ -41,14 +43,33 @@ class Basis:
     fmap: Map
     scales: Floats
     is_signed: NDArray[np.bool_]  # whether each changes sign with the arm, which is all that the arm does
+    terms: Sequence[Term] = ()
 
     @classmethod
     def of(cls, columns: DesignColumns, terms: Sequence[Term]) -> "Basis":
         is_signed = np.array([columns.arm in term for term in terms], bool)
-        return cls(columns.compile(terms), floats([scale_of(term) for term in terms]), is_signed)
+        return cls(columns.compile(terms), floats([scale_of(term) for term in terms]), is_signed, terms)
+
+    @cached_property
+    def readings(self) -> Index:
+        """For each column of each atom: its term, that term's atoms, the column, its weight, and the sum of
+        the atom's squared weights."""
+        found = []
+        for at, term in enumerate(self.terms):
+            for atom in term:
+                length = sum(weight * weight for _, weight in atom.source)
+                found += [
+                    (at, len(term), min(index, _NO_COLUMN), weight, length) for index, weight in atom.source
+                ]
+        return np.array(found, np.intp).reshape(-1, 5).T
 
     def __len__(self) -> int:
         return len(self.scales)
+
+
+_STUDIES = 32  # that are at work at once, about
+_columns_of = lru_cache(_STUDIES)(DesignColumns)
+_basis_of = lru_cache(2 * _STUDIES)(Basis.of)
 
 
 def scale_of(term: Term) -> float:
@@ -92,7 +113,7 @@ class SharedModels:
     def columns(self) -> DesignColumns:
         if self.deep:
             return DeepColumns(self.problem.covariates, self.deep)
-        return DesignColumns(self.problem.covariates)
+        return _columns_of(self.problem.covariates)
 
     @cached_property
     def less_trained(self) -> "SharedModels":
@@ -115,7 +136,11 @@ class SharedModels:
 
     @cached_property
     def basis(self) -> Basis:
-        return Basis.of(self.columns, self.terms)
+        return self.compiled(self.terms)
+
+    def compiled(self, terms: Sequence[Term]) -> Basis:
+        """Rounds often have the same terms, and compiling them takes a small site longer than its sums."""
+        return Basis.of(self.columns, terms) if self.deep else _basis_of(self.columns, tuple(terms))
 
     @cached_property
     def links(self) -> list[str]:
@@ -131,9 +156,10 @@ class SharedModels:
 
     def allowed(self, terms: Sequence[Term]) -> NDArray[np.bool_]:
         """(models, terms): only a model by arm may depend on the arm."""
-        by_arm = np.array([model.by_arm for model in self.problem.models])
-        has_arm = np.array([self.columns.arm in term for term in terms], bool)
-        return by_arm[:, None] | ~has_arm
+        return self._allowed(np.array([self.columns.arm in term for term in terms], bool))
+
+    def _allowed(self, has_arm: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        return np.array([model.by_arm for model in self.problem.models])[:, None] | ~has_arm
 
     @cached_property
     def tails(self) -> Index:
@@ -146,7 +172,7 @@ class SharedModels:
 
         A tail holds a few extreme patients, whom no noise would hide, so each site fits its own line there.
         """
-        shared = self.allowed(self.terms)
+        shared = self._allowed(self.basis.is_signed)
         shared[:, self.tails] = False
         return shared
 
@@ -160,12 +186,8 @@ class SharedModels:
     def relevance(self) -> Floats:
         """(columns,): the root of the strength of the terms that read each, and less for an indicator."""
         strength = np.full(self.columns.treatment, 2.0)
-        for term, whole in zip(self.terms, self.strengths.tolist(), strict=True):
-            for atom in term:
-                length = sum(weight * weight for _, weight in atom.source)
-                for index, weight in atom.source:
-                    if index < len(strength):
-                        strength[index] += whole / len(term) * weight * weight / length
+        term, atoms, index, weight, length = self.basis.readings[:, self.basis.readings[2] < len(strength)]
+        np.add.at(strength, index, self.strengths[term] / atoms * weight * weight / length)
         relevance = np.sqrt(strength)
         relevance[self.columns.numbers :] *= 0.3
         relevance[self.columns.tails] = 0.0
@@ -188,7 +210,7 @@ class SharedModels:
 
     @cached_property
     def own_basis(self) -> Basis:
-        return Basis.of(self.columns, [self.terms[place] for place in self.varied])
+        return self.compiled([self.terms[place] for place in self.varied])
 
     def frequencies(self, count: int, stream: Stream) -> Floats:
         """(count, leading columns), in radians for each standard deviation, or for an indicator's step."""

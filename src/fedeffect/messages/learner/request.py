@@ -101,7 +101,7 @@ class Request:
 
 def triangle(square: Floats) -> Floats:
     """The entries of symmetric matrices that are sent."""
-    return square[..., *np.triu_indices(square.shape[-1])]
+    return square[..., ~np.tri(square.shape[-1], k=-1, dtype=bool)]
 
 
 def square(entries: Floats) -> Floats:

@@ -129,9 +129,9 @@ def survey_of(models: SharedModels, number: int) -> Survey:
     for parent in ranked:
         if cells > _MOST_CELLS:
             break
-        taken = {atom.source[0][0] for atom in parent}
+        taken, family = {atom.source[0][0] for atom in parent}, families[parent]
         for index, histograms in usual.items():
-            had = tuple(families[parent, index])
+            had = tuple(family.get(index, ()))
             if index in taken and not had:  # but a band's edges may move
                 continue
             if had:
@@ -146,23 +146,24 @@ def survey_of(models: SharedModels, number: int) -> Survey:
 
 def _parents(
     models: SharedModels, stream: Stream
-) -> tuple[dict[Term, float], dict[tuple[Term, int], list[Atom]]]:
+) -> tuple[dict[Term, float], dict[Term, dict[int, list[Atom]]]]:
     """Each parent's priority, and the atoms that each already has in each column.
 
     The parents are the terms, their opposites, and the terms less one atom. Chance varies their order.
     """
     priorities: dict[Term, float] = {(): np.inf, (models.columns.arm,): np.inf}
-    families: dict[tuple[Term, int], list[Atom]] = defaultdict(list)
+    families: dict[Term, dict[int, list[Atom]]] = defaultdict(dict)
     chances = models.strengths * -log(stream.uniform(len(models.terms)))
+    learned = {term for term in models.learned if len(term) == 1}
     for term, chance in zip(models.terms, chances.tolist(), strict=True):
         if any(len(atom.source) > 1 or atom.shape > Shape.RAMP for atom in term):
             continue
         wanted = [term] if len(term) < MOST_ATOMS else []
-        if len(term) == 1 and term in models.learned:
+        if term in learned:
             wanted.append((opposite(term[0]),))
         for atom in term:
             rest = tuple(other for other in term if other != atom)
-            families[rest, atom.source[0][0]].append(atom)
+            families[rest].setdefault(atom.source[0][0], []).append(atom)
             wanted.append(rest)
         for parent in wanted:
             priorities[parent] = max(chance, priorities.get(parent, 0.0))

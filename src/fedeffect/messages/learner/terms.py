@@ -126,6 +126,8 @@ class DesignColumns:
 
     def design_effect(self, term: Term) -> int:
         """By how much clusters inflate the term's chi-squared."""
+        if not self.design_effects:
+            return 1
         return max((self.design_effects.get(at, 1) for atom in term for at, _ in atom.source), default=1)
 
     def is_indicator(self, source: Source) -> bool:

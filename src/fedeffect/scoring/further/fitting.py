@@ -15,7 +15,9 @@ from fedeffect.exact.fused import fused, look_up
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.learner.site.own_effects import OwnColumns
-from fedeffect.learner.site.pages import Sums, added, pages
+from fedeffect.learner.site.pages import Page
+from fedeffect.learner.site.passes import Sample
+from fedeffect.learner.site.stages import Sums, packed, page_sums
 from fedeffect.messages.learner.further import Column, Regression, Request
 from fedeffect.messages.learner.request import LARGEST_RESIDUAL, triangle
 from fedeffect.messages.sums import Vector
@@ -36,19 +38,13 @@ def fitting_sums(request: Request, cohort: Cohort) -> Vector:
     columns = [column for each in request.regressions for column in each.columns]
     columns += request.factors.candidates if request.stage == "screen" else ()
 
-    def of_page(start: int, stop: int) -> Sums:
-        page = _Page(
-            cohort.block(start, stop, ()), Design(request.factors, cohort.read(start, stop), columns)
-        )
-        patients = {"arms": floats(page.design.sample.patients)}
+    def of_page(rows: Page, sample: Sample) -> Sums:
+        page = _Page(cohort.block(rows.start, rows.stop, ()), Design(request.factors, sample, columns))
         if request.stage == "count":
-            return patients | {"counts": floats(list(page.counts()))}
-        return patients | (page.screen(request) if request.stage == "screen" else page.fit(request))
+            return {"counts": floats(list(page.counts()))}
+        return page.screen(request) if request.stage == "screen" else page.fit(request)
 
-    sums = added(
-        of_page(each.start, each.stop) for each in pages(cohort, request.models.problem, request.rows)
-    )
-    return request.layout.pack(sums.pop("arms"), sums)
+    return packed(request.layout, page_sums(of_page, cohort, request.models.problem, request.rows))
 
 
 @dataclass(frozen=True)

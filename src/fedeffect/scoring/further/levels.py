@@ -3,7 +3,7 @@
 An arm's level is drawn towards its site's, so that a few patients do not predict themselves.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -87,41 +87,50 @@ class HazardModel:
     def fit(
         cls, measure: Measure, predictors: Floats, competing: Floats, treated: Mask, followed: FollowUp
     ) -> "HazardModel":
-        ratios = exp(in_own_arm(treated, predictors))
+        own = in_own_arm(treated, predictors)
+        ratios = exp(own)
         centre = float(log((dot(ratios, followed.lived) + 1e-9) / (total(followed.lived) + 1e-9)))
         uncensored = measure.uncensored
         usual = measure.what.rate * dot(uncensored, WIDTHS) / dot(uncensored, np.diff(measure.patient_scale))
-        guess = cls(measure, centre, floats([usual, np.ones(2)]))
 
-        prospects, lived = guess.prospects(predictors, competing), followed.lived
-        scaled = on_scale(treated, lived, prospects.scale)
+        lived, scaled = followed.lived, on_scale(treated, followed.lived, measure.patient_scale)
         by_row, seen = _expected(
-            treated, followed.ending, prospects.event, prospects.competing, scaled, lived
+            treated, followed.ending, own, competing, scaled, lived, centre, usual[:, None]
         )
         expected = np.column_stack(
             [total(by_row.take(np.flatnonzero(arm), axis=1)) for arm in (~treated, treated)]
         )
         of_site = ((total(seen) + _SITE_PRIOR) / (total(expected) + _SITE_PRIOR))[:, None]
         of_arms = (seen + _ARM_PRIOR) / (of_site * expected + _ARM_PRIOR)
-        return replace(guess, levels=guess.levels * of_site * of_arms)
+        return cls(measure, centre, floats([usual, np.ones(2)]) * of_site * of_arms)
 
     def prospects(self, predictors: Floats, competing: Floats) -> Prospects:
         hazards = _hazards(predictors, competing, self.centre, self.levels[..., None])
         return Prospects(*hazards, self.measure.patient_scale, self.measure.knots)
 
 
+def _ratios(predictors: Floats, centre: float) -> Floats:
+    return exp((predictors - centre).clip(-_MOST_LOG_RATIO, _MOST_LOG_RATIO))
+
+
 @fused
 def _hazards(predictors: Floats, competing: Floats, centre: float, levels: Floats) -> tuple[Floats, Floats]:
-    return exp((predictors - centre).clip(-_MOST_LOG_RATIO, _MOST_LOG_RATIO)) * levels[0], competing * levels[
-        1
-    ]
+    return _ratios(predictors, centre) * levels[0], competing * levels[1]
 
 
 @fused
 def _expected(
-    treated: Mask, ending: NDArray[np.uint8], event: Floats, competing: Floats, scaled: Floats, lived: Floats
+    treated: Mask,
+    ending: NDArray[np.uint8],
+    predictor: Floats,
+    competing: Floats,
+    scaled: Floats,
+    lived: Floats,
+    centre: float,
+    usual: Floats,
 ) -> tuple[Floats, Any]:
     """The events and the competing ones: those that are expected of each row, and those seen in each arm."""
     endings = np.stack([ending == np.uint8(each) for each in (Ending.EVENT, Ending.COMPETING)])
     seen = (endings[:, None] & np.stack([~treated, treated])).sum(axis=-1)
-    return np.stack([in_own_arm(treated, event) * scaled, in_own_arm(treated, competing) * lived]), seen
+    events = _ratios(predictor, centre) * in_own_arm(treated, usual) * scaled
+    return np.stack([events, in_own_arm(treated, competing) * lived]), seen

@@ -3,12 +3,14 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial, reduce
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.exact.features import FULL_SCALE
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.learner.site.own_effects import OwnColumns
@@ -33,8 +35,8 @@ MOST_PREDICTOR = 12.0
 class Design:
     """Some rows' columns. Each is made once, however many regressions read it."""
 
-    def __init__(self, factors: Factors, rows: ModelRows, columns: Iterable[Column]) -> None:
-        self._of, self.sample = factors, Sample.of_block(rows)
+    def __init__(self, factors: Factors, sample: Sample, columns: Iterable[Column]) -> None:
+        self._of, self.sample = factors, sample
         self._places = {column: at for at, column in enumerate(dict.fromkeys([(), *columns]))}
 
     def columns(self, columns: Sequence[Column]) -> OwnColumns:
@@ -66,9 +68,7 @@ class Design:
 
     @cached_property
     def _squares(self) -> OwnColumns:
-        squares = np.empty_like(self._in_own_arm.features)
-        for square, feature in zip(squares, self._in_own_arm.features, strict=True):
-            square[:] = (np.square(feature, dtype=np.int16) + (FULL_SCALE - 1)) // FULL_SCALE
+        squares = _squared(self._in_own_arm.features.ravel()).reshape(len(self._places), -1)
         return OwnColumns(squares, np.square(self._in_own_arm.scales))
 
     @cached_property
@@ -85,7 +85,9 @@ class Design:
         for at, its in enumerate(places):
             if len(its) > 1:
                 unit = math.prod((factors.scales[its] / FULL_SCALE).tolist())
-                product = np.multiply.reduce(factors.features[its], dtype=np.int32)
+                product = reduce(
+                    partial(np.multiply, dtype=np.int32), (factors.features[each] for each in its)
+                )
                 features[at], scales[at] = _in_a_byte(product, unit), FACTOR_RANGE
         return OwnColumns(features, scales)
 
@@ -96,6 +98,11 @@ class Design:
         scores = _in_a_byte(sample.predict(factors.models.basis, factors.scores))
         features = np.vstack([ones, scores, sample.features(factors.basis)])
         return OwnColumns(features, np.append([1.0, FACTOR_RANGE, FACTOR_RANGE], factors.basis.scales))
+
+
+@fused
+def _squared(features: Features) -> Features:
+    return np.ceil(np.square(floats(features)) / FULL_SCALE).astype(np.int8)
 
 
 def _is_signed(columns: Iterable[Column]) -> list[bool]:
@@ -121,7 +128,7 @@ class SharedPredictors:
 
     def on(self, rows: ModelRows) -> "Predictors":
         columns = (column for each in self.regressions.values() for column in each.columns)
-        design = Design(self.factors, rows, columns) if self.factors else None
+        design = Design(self.factors, Sample.of_block(rows), columns) if self.factors else None
         return Predictors(self.regressions, design, len(rows.treated))
 
 

@@ -3,10 +3,10 @@
 import numpy as np
 
 from fedeffect.cohort.rows import Cohort
-from fedeffect.exact.maths import Floats, floats
-from fedeffect.exact.row_sums import ONE, Whole, rounded
+from fedeffect.exact.maths import floats
+from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
 from fedeffect.learner.interface import Fitted, SiteFit
-from fedeffect.learner.site.sparse.history import CohortHistory, spans
+from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.messages.learner.regressions import is_kept
 from fedeffect.messages.learner.sparse.columns import distances
 from fedeffect.messages.learner.sparse.model import SparseModel
@@ -25,13 +25,7 @@ def balance_entries(
     noise = history_balance.flag_noise(model)
     negated = np.append(history_balance.is_negated(floats(model.shares) * SHARE_UNIT), False)
 
-    def of_flags(start: int, values: Floats) -> Whole:
-        count = values.shape[1]
-        flags = source.flags(start, start + count, model.histories).only(model.checked)
-        flags = flags.extended(np.zeros((count, 1), np.int32), 1)
-        furthest = FURTHEST * source.shares(start, start + count) / distances(flags, noise, negated)
-        sums = np.array([flags.column_sums(each) for each in rounded(values.clip(-furthest, furthest))])
-        return np.where(negated, sums[:, -1:] - sums, sums)
+    stored = source.flags(model.histories)
 
     def of_block(start: int, stop: int, fitted: Fitted) -> Whole:
         block = cohort.block(start, stop, ())
@@ -39,9 +33,19 @@ def balance_entries(
         values[1] *= fitted.weights
         if block.excluded is not None:
             values[:, block.excluded] = 0.0
-        return np.sum(
-            [of_flags(start + first, values[:, first:last]) for first, last in spans(stop - start)], axis=0
-        )
+        flags = stored.of_rows(start, stop)
+
+        def row_sums(of_checked: Whole) -> Whole:
+            """The last of them is for the flag that everyone has."""
+            of_all = np.zeros(flags.width, np.int64)
+            of_all[model.checked] = of_checked[:-1]
+            return flags.row_sums(of_all) + int(of_checked[-1])
+
+        furthest = FURTHEST * source.shares(start, stop) / distances(row_sums, noise, negated)
+        whole = rounded(values.clip(-furthest, furthest))
+        everyone = summed(whole)[:, None]
+        sums = np.hstack([flags.column_sums(whole)[:, model.checked], everyone])
+        return np.where(negated, everyone - sums, sums)
 
     sums = models.each(of_block, cohort.spans())
     layout = Layout((narrowed(history_balance.balance_part(model), plan),), counts=0)

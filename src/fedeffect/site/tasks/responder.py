@@ -58,6 +58,7 @@ from fedeffect.site.tasks.workspaces import (
     Abandoned,
     Workspaces,
     checkpoint_for,
+    for_size,
     room_bytes,
 )
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault, lasting_reason
@@ -225,6 +226,7 @@ class Responder:
             elif not task.pin:
                 self._studied = snapshot.version
             workspace = self._workspaces.lend(task.study, snapshot.version, policy.resources, wanted, crowded)
+            workspace = for_size(workspace, snapshot.rows, len(question.covariates))
             with checkpoints.watched(workspace.checkpoint, partial(room_bytes, policy.resources)):
                 answer = self._answer_or_refusal(
                     task, pin, request, snapshot, policy, workspace, aside, seating

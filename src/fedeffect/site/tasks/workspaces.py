@@ -9,6 +9,7 @@ import shutil
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from dataclasses import replace
 from importlib import metadata
 from pathlib import Path
 
@@ -24,6 +25,7 @@ RELEASE = metadata.version("fedeffect")
 
 _TABLE_CACHE = "common"
 _FILLING = 0.5  # above this share of the memory limit, freed memory is given back before the room is judged
+_THREADED_ROWS, _THREADED_CODES = 100_000, 5_000_000  # journal/fused-rows.md
 _LOOK_EVERY_S = 0.005
 """The least time between a task's checks, by judgement. Each reads files, which takes longer than a small
 block of rows does."""
@@ -36,6 +38,12 @@ class Abandoned(Exception):
 def threads(resources: Resources) -> int:
     available = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     return min(resources.cores, available or 1)
+
+
+def for_size(workspace: Workspace, rows: int, covariates: int) -> Workspace:
+    """A small table gets one thread. More would finish no sooner, at half as much again in core time."""
+    is_small = rows < _THREADED_ROWS and rows * covariates < _THREADED_CODES
+    return replace(workspace, threads=1) if is_small else workspace
 
 
 def memory_share(resources: Resources) -> float:

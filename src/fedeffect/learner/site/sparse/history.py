@@ -10,9 +10,9 @@ from fedeffect.cohort.flat import spill
 from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
 from fedeffect.cohort.store import Pieces
 from fedeffect.exact.maths import Floats
-from fedeffect.exact.message import Message
+from fedeffect.exact.message import Message, sha256
 from fedeffect.exact.sparse import SparseFlags, Whole
-from fedeffect.learner.site.pages import Page
+from fedeffect.learner.site.sparse.flags import Result, StoredFlags, chunks_of
 from fedeffect.messages.learner.sparse.columns import Histories
 from fedeffect.study.omop.events import History, Rows
 from fedeffect.support.caching import cached_property
@@ -45,18 +45,12 @@ class CohortHistory:
     has_repeats: bool = False
     """Whether any patient has several rows."""
 
-    def of_page(self, page: Page) -> "CohortHistory":
-        def table_rows(start: int, stop: int) -> Rows:
-            return self.table_rows(page.start + start, page.start + stop)
-
-        return CohortHistory(page, self.history, table_rows, f"{self.name} {page.start} {page.stop}")
-
     @cached_property
     def _edges(self) -> Rows:
         """The first row of each patient, and then the number of rows."""
 
         def found() -> Rows:
-            firsts = (self.cohort.read(*span).first for span in spans(self.cohort.rows))
+            firsts = (self.cohort.read(*span).first for span in _spans(self.cohort.rows))
             return np.flatnonzero(np.concatenate([*firsts, [True]]))
 
         return self.cohort.workspace.store.recall((self.name, "first rows"), found)
@@ -81,24 +75,28 @@ class CohortHistory:
 
         return CohortHistory(_FirstRows(self.cohort, firsts), self.history, table_rows, f"{self.name} firsts")
 
-    def patients(self, rows: int, bits: int) -> Whole:
-        """Of the leading rows, in each cell."""
-        return self.history.patients(self.table_rows(0, rows), bits)
+    def patients(self, start: int, stop: int, bits: int) -> Whole:
+        """Of these rows, in each cell."""
+        return self.history.patients(self.table_rows(start, stop), bits)
 
-    def flags(self, start: int, stop: int, histories: Histories) -> SparseFlags:
-        rows = self.table_rows(start, stop)
-        pieces = np.split(rows, np.flatnonzero(np.diff(rows // _TABLE_ROWS)) + 1)
-        return SparseFlags.stacked([self.history.flags(piece, histories.cells) for piece in pieces])
+    def flags(self, histories: Histories) -> StoredFlags:
+        workspace, cells = self.cohort.workspace, histories.cells
 
-    def kept(self, key: Message, rows: int, fields: Callable[[int, int], spill.Fields]) -> spill.Spill:
-        """A chunk for each block of the leading rows. It is made once for a key, and kept on disk."""
-        workspace = self.cohort.workspace
+        def of_block(start: int, stop: int) -> SparseFlags:
+            rows = self.table_rows(start, stop)
+            pieces = np.split(rows, np.flatnonzero(np.diff(rows // _TABLE_ROWS)) + 1)
+            return SparseFlags.stacked([self.history.flags(piece, cells) for piece in pieces])
 
-        def pieces() -> Pieces:
-            return spill.pieces(blocks.each_block(fields, spans(rows), workspace))
+        def made() -> Pieces:
+            return spill.pieces(chunks_of(blocks.each_block(of_block, _spans(self.cohort.rows), workspace)))
 
-        return spill.Spill(workspace.file("sparse", self.name.encode() + key.encode(), pieces))
+        key = Message({"of": self.name, "bits": histories.bits}, {"listed": histories.listed}).encode()
+        stored = spill.Spill(workspace.file("flags", key, made))
+        return StoredFlags(stored, histories.width, 0, self.cohort.rows, workspace)
+
+    def recall(self, key: Message, make: Callable[[], Result]) -> Result:
+        return self.cohort.workspace.store.recall((self.name, sha256(key.encode())), make)
 
 
-def spans(rows: int) -> list[blocks.Span]:
+def _spans(rows: int) -> list[blocks.Span]:
     return [(start, min(start + BLOCK_ROWS, rows)) for start in range(0, rows, BLOCK_ROWS)]

@@ -6,21 +6,19 @@ None of this leaves the site. journal/answers-stand.md has the trials.
 """
 
 import math
-from collections.abc import Iterator
-from dataclasses import dataclass, replace
-from typing import NamedTuple
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.cohort.flat.spill import Fields, Spill
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.message import Message, sha256
-from fedeffect.exact.sparse import SparseFlags
+from fedeffect.exact.message import Message
+from fedeffect.exact.rows import Shorts
 from fedeffect.learner.site.pages import PAGE_ROWS, pages
 from fedeffect.learner.site.passes import Sample
-from fedeffect.learner.site.sparse.history import CohortHistory, spans
+from fedeffect.learner.site.sparse.flags import StoredFlags
+from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.learner.site.sparse.targets import target_of
@@ -42,30 +40,21 @@ _TINY = 1e-12
 
 def with_own_steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: Problem) -> Scored:
     """The cohort, with its score for treatment moved. `problem` is the sparse stage's."""
-    key = Message({"own steps": sha256(model.message().encode())})
-    steps = scored.workspace.store.recall(
-        (source.name, key.encode()), lambda: _steps(scored, model, source, problem)
-    )
 
-    def fields(start: int, stop: int) -> Fields:
-        moves = source.flags(start, stop, steps.histories).row_sums(steps.whole.astype(np.int64)) / _ONE
-        codes = (
-            scored.scores[TREATMENT, start:stop] + (moves - steps.mean) * CODE_UNIT / model.scales[TREATMENT]
-        )
-        return [np.rint(codes[None]).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)]
+    def moved() -> Shorts:
+        histories, steps, mean = _steps(scored, model, source, problem)
+        moves, scores = _row_sums(source.flags(histories), steps), scored.scores.copy()
+        codes = scores[TREATMENT] + (moves - mean) * CODE_UNIT / model.scales[TREATMENT]
+        scores[TREATMENT] = np.rint(codes).clip(-CODE_LIMIT, CODE_LIMIT)
+        return scores
 
-    stored, scores = source.kept(key, scored.rows, fields), scored.scores.copy()
-    scores[TREATMENT] = np.hstack([stored.field(at, 0)[0] for at in range(stored.chunks)])
-    return replace(scored, scores=scores)
+    return replace(scored, scores=source.recall(model.message() | Message({"own steps": True}), moved))
 
 
-class _Steps(NamedTuple):
-    histories: Histories
-    whole: NDArray[np.int32]  # each flag's, times _ONE
-    mean: float  # of the patients' moves
-
-
-def _steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: Problem) -> _Steps:
+def _steps(
+    scored: Scored, model: SparseModel, source: CohortHistory, problem: Problem
+) -> tuple[Histories, Floats, float]:
+    """The site's flags, each one's step, and the mean of the patients' moves."""
     page = pages(source.cohort, problem, PAGE_ROWS)[0]
     histories, shares, is_selected = _flags(model, source, page.rows)
     score, breadth = (
@@ -73,9 +62,9 @@ def _steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: P
     )
     lines = _lines(Sample.of(page, problem), problem, score, breadth)
 
-    design = _Design.of(source, histories, page.rows)
+    design = source.flags(histories).of_rows(0, page.rows)
     residuals, weights = _errors(lines, score)
-    gradient, curvature = design.column_sums(residuals), design.column_sums(weights)
+    gradient, curvature = _column_sums(design, np.array([residuals, weights]))
     curvature *= 1 - curvature / total(weights)
     # At this site's size, such a penalty lets chance bring in as large a share of the flags as it did there.
     penalty = model.penalty * math.sqrt(total(weights) / max(model.information, 1.0))
@@ -88,11 +77,11 @@ def _steps(scored: Scored, model: SparseModel, source: CohortHistory, problem: P
 
     steps = np.zeros(histories.width)
     for _ in range(_NEWTON_STEPS):
-        gradient = design.column_sums(residuals) - precisions * steps
+        gradient = _column_sums(design, residuals) - precisions * steps
         steps += _solve(design, weights, precisions, gradient, is_selected / (curvature + precisions))
-        moves = design.row_sums(steps)
+        moves = _row_sums(design, steps)
         residuals, weights = _errors(lines, score + moves)
-    return _Steps(histories, np.rint(steps * _ONE).astype(np.int32), float(total(moves)) / len(moves))
+    return histories, steps, float(total(moves)) / len(moves)
 
 
 def _flags(
@@ -100,7 +89,7 @@ def _flags(
 ) -> tuple[Histories, Floats, NDArray[np.bool_]]:
     """The network's flags and the site's own, the network's share of each, and whether its model has it."""
     shared = model.histories
-    patients = source.patients(rows, shared.bits)
+    patients = source.patients(0, rows, shared.bits)
     commonest = np.argsort(-patients, kind="stable")[:_MOST_CELLS]
     listed = np.union1d(shared.listed, commonest[patients[commonest] >= _LEAST_PATIENTS])
     histories = replace(shared, listed=listed.astype(np.int32))
@@ -129,45 +118,24 @@ def _errors(lines: OwnLines, score: Floats) -> tuple[Floats, Floats]:
     return lines.regression.labels - chances, chances * (1 - chances) + _TINY
 
 
-@dataclass(frozen=True)
-class _Design:
-    """The flags of the leading rows. Every product reads them from disk."""
-
-    stored: Spill
-    rows: int
-    width: int
-
-    @classmethod
-    def of(cls, source: CohortHistory, histories: Histories, rows: int) -> "_Design":
-        def fields(start: int, stop: int) -> Fields:
-            flags = source.flags(start, stop, histories)
-            return [flags.starts[None], flags.columns.astype(np.min_scalar_type(flags.width))[None]]
-
-        key = Message({"bits": histories.bits}, {"own cells": histories.listed})
-        return cls(source.kept(key, rows, fields), rows, histories.width)
-
-    def _blocks(self) -> Iterator[tuple[SparseFlags, slice]]:
-        for at, span in enumerate(spans(self.rows)):
-            starts, columns = (self.stored.field(at, field)[0] for field in (0, 1))
-            yield SparseFlags(starts, columns.astype(np.int32), self.width), slice(*span)
-
-    def row_sums(self, coefficients: Floats) -> Floats:
-        whole = np.rint(coefficients * _ONE).astype(np.int64)
-        return np.concatenate([flags.row_sums(whole) for flags, _ in self._blocks()]) / _ONE
-
-    def column_sums(self, values: Floats) -> Floats:
-        sums = (flags.column_sums(np.rint(values[rows] * _ONE)) for flags, rows in self._blocks())
-        return sum(sums, next(sums)) / _ONE
+def _row_sums(design: StoredFlags, coefficients: Floats) -> Floats:
+    return design.row_sums(np.rint(coefficients * _ONE).astype(np.int64)) / _ONE
 
 
-def _solve(design: _Design, weights: Floats, precisions: Floats, gradient: Floats, scaling: Floats) -> Floats:
+def _column_sums(design: StoredFlags, values: Floats) -> Floats:
+    return design.column_sums(np.rint(values * _ONE)) / _ONE
+
+
+def _solve(
+    design: StoredFlags, weights: Floats, precisions: Floats, gradient: Floats, scaling: Floats
+) -> Floats:
     """A Newton step by conjugate gradients, with the intercept free. A flag with no `scaling` stays still."""
     step, direction = np.zeros_like(gradient), scaling * gradient
     size = linalg.dot(gradient, direction)
     for _ in range(_CONJUGATE_STEPS):
-        moves = design.row_sums(direction)
+        moves = _row_sums(design, direction)
         moves -= linalg.dot(weights, moves) / total(weights)
-        curved = design.column_sums(weights * moves) + precisions * direction
+        curved = _column_sums(design, weights * moves) + precisions * direction
         length = size / max(float(linalg.dot(direction, curved)), _TINY)
         step, gradient = step + length * direction, gradient - length * curved
         before, size = size, linalg.dot(gradient, scaling * gradient)

@@ -16,11 +16,10 @@ class Scored(Derived):
 
     @classmethod
     def of(cls, model: SparseModel, source: CohortHistory) -> "Scored":
-        def fields(start: int, stop: int) -> list[Shorts]:
-            return [model.codes(source.flags(start, stop, model.histories))]
+        def scores() -> Shorts:
+            return np.hstack(list(source.flags(model.histories).each(lambda flags, _: model.codes(flags))))
 
-        stored = source.kept(model.message(), source.cohort.rows, fields)
-        return cls(source.cohort, np.hstack([stored.field(at, 0) for at in range(stored.chunks)]))
+        return cls(source.cohort, source.recall(model.message(), scores))
 
     def read(self, start: int, stop: int) -> ModelRows:
         rows = self.cohort.read(start, stop)

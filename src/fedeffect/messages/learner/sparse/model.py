@@ -66,7 +66,9 @@ class SparseModel:
     def codes(self, flags: SparseFlags) -> Shorts:
         """(models + 1, rows)."""
         scores = flags.row_sums(self.coefficients.astype(np.int64)) * COEFFICIENT_UNIT
-        standard = (np.array([*scores, breadth(flags)]) - self.centres[:, None]) / self.scales[:, None]
+        standard = (np.array([*scores, breadth(flags.lengths)]) - self.centres[:, None]) / self.scales[
+            :, None
+        ]
         return np.rint(standard * CODE_UNIT).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)
 
 
