@@ -265,6 +265,14 @@ def test_an_arm_that_looks_ahead_needs_a_landmark(document, message):
     assert parse_study(in_study("bleed", document))
 
 
+def test_a_length_that_another_rule_makes_known_needs_no_landmark():
+    long = related(event("DrugEra", ASPIRIN, EraLength={"Op": "gt", "Value": 30}), None, -30, 0, 0)
+    recent = related(event("DrugEra", ASPIRIN), -30, 0, 0, 0)
+    assert parse_study(in_study("target", definition(rules=[group(long, recent)])))
+    with pytest.raises(StudyError, match="`landmark_days` to 1"):
+        parse_study(in_study("target", definition(rules=[group(long, recent, kind="ANY")])))
+
+
 @pytest.mark.parametrize(
     "criteria",
     [

@@ -119,6 +119,22 @@ def test_each_set_serves_as_an_entry_and_a_treatment(tmp_path, hospital, event, 
     assert ("must start by day 5" in " ".join(design_in_words(parse_study(document)))) == bool(ahead)
 
 
+def test_early_refills_are_stockpiled(tmp_path):
+    draw, database, ends = random.Random(2), cdm.Database(), {}
+    for person in range(1, 200):
+        fills = sorted((day, draw.choice([1, 10])) for day in (0, *draw.choices(range(0, 40, 3), k=5)))
+        database.patient(
+            person, *((cdm.TARGET, day, None, supply) for day, supply in fills), (cdm.BLEED, 999)
+        )
+        ends[person] = -1
+        for day, supply in fills:
+            if day <= ends[person] + 3:
+                ends[person] = max(day - 1, ends[person]) + supply
+    target, rule = {"include": [cdm.TARGET], "stockpile": True}, {"on_treatment": {"gap_days": 2}}
+    table = cdm.compiled(database, tmp_path, cdm.study(concepts={"target": target}, new_users=rule))
+    assert {person: cdm.values(table, person, "days_at_risk")[0] for person in ends} == ends
+
+
 def test_what_an_arm_asks_for_stays_in_the_history(tmp_path):
     database = cdm.Database().patient(1, (cdm.TARGET, 0), (cdm.TARGET, -9), (cdm.DIABETES, -5))
     database.patient(2, (cdm.COMPARATOR, 0), (cdm.BLEED, 4))

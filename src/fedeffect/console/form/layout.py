@@ -134,6 +134,7 @@ _CONCEPTS = Field(
         Field("unit", "Concept id of that value's unit"),
         Field("position", "Position of a diagnosis", labels={"primary": "Only the primary one"}),
         Field("during", "Only during this other set"),
+        Field("stockpile", "Early refills add to the supply", labels={"false": "No", "true": "Yes"}),
         Field(
             "gap_days",
             "Join records into one episode across gaps of",

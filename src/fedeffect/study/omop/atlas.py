@@ -1,6 +1,7 @@
 """Translates an ATLAS cohort definition into criteria. Whatever has no exact translation is refused."""
 
 import datetime
+import functools
 import re
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal, TypeVar
@@ -8,10 +9,11 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from anyascii import anyascii
 from msgspec import Struct
+from msgspec.structs import replace
 
 from fedeffect.exact.message import sha256
 from fedeffect.study.errors import StudyError
-from fedeffect.study.omop.criteria.base import Table
+from fedeffect.study.omop.criteria.base import ANY_TIME, Table
 from fedeffect.study.omop.criteria.filters import Compare, Listed, Operator, Quantity
 from fedeffect.study.omop.criteria.nested import AnyFilter, AnyOf, Chain, Exit, Group, Related, Span
 from fedeffect.study.omop.criteria.sources import Records
@@ -200,8 +202,8 @@ class _Definition(_Part):
     censoring_criteria: list[dict[str, Json]] = []
     collapse_settings: _Collapse = msgspec.field(default_factory=_Collapse)
     censor_window: _Dates = msgspec.field(default_factory=_Dates)
-    title: str = ""
-    versions: str = msgspec.field(default="", name="cdmVersionRange")
+    title: object = ""
+    versions: object = msgspec.field(default="", name="cdmVersionRange")
 
 
 def parse_export(text: str, where: str) -> ConceptSet:
@@ -388,7 +390,26 @@ class _Translator:
 
 
 def _all_of(filters: Sequence[AnyFilter]) -> AnyFilter:
+    filters = [functools.reduce(_narrowed, filters, each) for each in filters]
     return filters[0] if len(filters) == 1 else Group(filters=tuple(filters), least=len(filters))
+
+
+def _narrowed(rule: AnyFilter, other: AnyFilter) -> AnyFilter:
+    """Days on which the other rule allows no record at all need not be searched for long ones.
+
+    The episodes are the same, but the rule then looks less far ahead. LEGEND's rules on insulin are so.
+    """
+    if not (isinstance(rule, Related) and isinstance(other, Related) and len(rule.spans) == 1):
+        return rule
+    *source, length = rule.criteria
+    (first, last), days = rule.spans[0].days, other.spans[0].days if other.spans else ANY_TIME
+    plain = Related(
+        criteria=tuple(source), spans=(Span(days=days),), least=0, most=0, is_observed=rule.is_observed
+    )
+    is_pair = other == plain and rule.spans == (Span(days=(first, last)),) and isinstance(length, Compare)
+    if is_pair and first < days[0] <= last <= days[1]:
+        return replace(rule, spans=(Span(days=(first, days[0] - 1)),))
+    return rule
 
 
 def _ids(concepts: object) -> tuple[int, ...]:

@@ -11,7 +11,7 @@ from fedeffect.study.omop.criteria.base import Naming, words_of
 from fedeffect.study.omop.criteria.filters import Compare, Primary, Value, comparison_of_value
 from fedeffect.study.omop.criteria.nested import COVERING, AnyOf, Chain, Related, Span
 from fedeffect.study.omop.criteria.sources import Deaths, Of
-from fedeffect.study.omop.criteria.steps import Merge
+from fedeffect.study.omop.criteria.steps import Merge, Stockpile
 from fedeffect.study.omop.sections import ConceptIds, Days, Factor, Lookback, Section, UnitId, Window
 from fedeffect.study.spelling import unknown
 
@@ -96,6 +96,7 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     other_units: Annotated[tuple[tuple[UnitId, Factor], ...], Meta(max_length=20)] = ()
     ignored_units: Annotated[tuple[UnitId, ...], Meta(max_length=100)] = ()
     position: Literal["primary"] | None = None
+    stockpile: bool = False
     min_days: Days | None = None
     with_: With | Annotated[tuple[With, ...], Meta(max_length=40)] = field(default=(), name="with")
     without: Without | Annotated[tuple[Without, ...], Meta(max_length=40)] = ()
@@ -139,7 +140,7 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def is_plain(self) -> bool:
         """Whether it has one episode for each of its records."""
-        is_refined = self.during or self.gap_days is not None or self.is_selective
+        is_refined = self.during or self.stockpile or self.gap_days is not None or self.is_selective
         return not (self.is_derived or self.death or is_refined)
 
     def with_names(self, rename: Callable[[str], str]) -> "ConceptSet":
@@ -209,6 +210,8 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
         if self.position:
             chain += (Primary(),)
         chain += self._during
+        if self.stockpile:
+            chain += (Stockpile(),)
         if self.gap_days is not None:
             chain += (Merge(gap_days=self.gap_days),)
         if self.min_days:

@@ -23,7 +23,7 @@ from fedeffect.study.omop.criteria.base import (
 )
 from fedeffect.study.omop.criteria.filters import Compare, Listed, Primary, Value
 from fedeffect.study.omop.criteria.sources import Deaths, Of, Records
-from fedeffect.study.omop.criteria.steps import Clip, Ends, Limit, Merge, Observed
+from fedeffect.study.omop.criteria.steps import Clip, Ends, Limit, Merge, Observed, Stockpile
 from fedeffect.study.omop.sections import LONGEST_DAYS, Window
 
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
@@ -212,7 +212,7 @@ class Exit(Criterion, frozen=True):
 
 
 AnyFilter = Compare | Value | Primary | Listed | Related | Group
-Step = AnyFilter | Of | Deaths | Records | AnyOf | Observed | Limit | Merge | Ends | Exit | Clip
+Step = AnyFilter | Of | Deaths | Records | AnyOf | Observed | Limit | Merge | Stockpile | Ends | Exit | Clip
 Chain = tuple[Step, ...]
 
 

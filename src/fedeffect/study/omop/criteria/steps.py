@@ -77,6 +77,26 @@ class Merge(Criterion, frozen=True):
         yield Read(take="days")
 
 
+class Stockpile(Criterion, frozen=True):
+    """An early refill is taken once the supply before it has run out, so it ends that much later."""
+
+    def query(self, rows: str, scope: Scope) -> str:
+        so_far = "OVER (PARTITION BY person ORDER BY day, last_day)"
+        return f"""SELECT * EXCLUDE (supplied, before)
+            REPLACE (max(day - before) {so_far} + supplied - 1 AS last_day)
+            FROM (
+                SELECT *, (sum(last_day - day + 1) {so_far})::BIGINT AS supplied, supplied - (
+                    sum(last_day - day + 1) OVER (PARTITION BY person, day, last_day)
+                )::BIGINT AS before FROM {rows}
+            )"""
+
+    def words(self, name: Naming) -> str:
+        return "with early refills stockpiled"
+
+    def reads(self, named: Reads) -> Iterator[Read]:
+        yield Read(take="days")
+
+
 class Ends(Criterion, frozen=True):
     """Moves each episode's last day to so many days after its start, its end or that of its observation."""
 
