@@ -29,7 +29,9 @@ from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.protect import protect
 from fedeffect.exact.message import Message, sha256
 from fedeffect.local.inprocess import Run, run_study
+from fedeffect.messages.pooled import learner_request
 from fedeffect.messages.protocol import Limits
+from fedeffect.messages.sections import sections_of
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
@@ -38,7 +40,7 @@ from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"
 NETWORK = (800_000, 700_000, 600_000, 520_000, 440_000, 20_000)
-IF_ASKED = ("search", "train", "curvature")
+IF_ASKED = ("propose", "train")
 
 
 @dataclass(frozen=True)
@@ -100,8 +102,12 @@ class Bench:
 
 
 def task_of(request: Message) -> str:
-    step: str = request.meta["step"]
-    return request.meta["nuisance"]["task"] if step in ("map", "fit") else step
+    """The stages of a round's sections."""
+    asked = (each.request for each in sections_of(request))
+    steps = (
+        learner_request(each).stage if each.meta["step"] == "learn" else each.meta["step"] for each in asked
+    )
+    return "+".join(dict.fromkeys(steps))
 
 
 def cpu_seconds() -> float:

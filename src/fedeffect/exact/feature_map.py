@@ -85,9 +85,9 @@ def _wrapped(value: int) -> int:
     return (value + 2**15) % 2**16 - 2**15
 
 
-def features(fmap: FeatureMap, codes: Shorts) -> NDArray[np.int8]:
+def features(fmap: FeatureMap, codes: Shorts, out: NDArray[np.int8] | None = None) -> NDArray[np.int8]:
     """(features, rows): the curves' product, times the gain, held within FULL_SCALE, and then gated."""
-    block = np.empty((len(fmap), codes.shape[1]), np.int8)
+    block = np.empty((len(fmap), codes.shape[1]), np.int8) if out is None else out
     if native.kernels:
         native.kernels.features(*kernel_arguments(fmap, codes), block)
         return block

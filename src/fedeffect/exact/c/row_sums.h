@@ -125,8 +125,9 @@ KERNEL void exposures(const uint8_t *treated, const double *weights, const doubl
 KERNEL Status table_products(const Tables *tables, const int16_t *bins, Size rows, int16_t *values, float *lengths) {
     enum { ROWS = 64 };
     typedef float Quad __attribute__((vector_size(16), may_alias));
-    float(*columns)[ROWS] = zeros(tables->columns * sizeof *columns);
+    float(*columns)[ROWS] = zeros((tables->columns + tables->features) * sizeof *columns);
     if (!columns) return NO_MEMORY;
+    float(*products)[ROWS] = columns + tables->columns;
     for (Size row = 0; row < rows; row += ROWS) {
         const Size count = least(ROWS, rows - row);
         const float *table = tables->values;
@@ -142,23 +143,24 @@ KERNEL Status table_products(const Tables *tables, const int16_t *bins, Size row
             table += tables->shapes[t][0] * width;
         }
         float squares[ROWS] = {0}, shrinking[ROWS];
-        EACH(pass, 2) {
-            for (Size f = 0; f < tables->features; f++) {
-                const int32_t *its = tables->factors[f];
-                const float scale = tables->scales[f], *a = columns[its[0]], *b = columns[its[1]], *c = columns[its[2]];
-                int16_t shorts[ROWS];
-                for (int i = 0; i < ROWS; i++) {
-                    const float product = scale * a[i] * b[i] * c[i];
-                    if (pass) shorts[i] = (int16_t)(int32_t)rintf(product * shrinking[i]);
-                    else squares[i] += product * product;
-                }
-                if (pass && count == ROWS) memcpy(values + f * rows + row, shorts, sizeof shorts);
-                else if (pass) memcpy(values + f * rows + row, shorts, count * sizeof *shorts);
+        for (Size f = 0; f < tables->features; f++) {
+            const int32_t *its = tables->factors[f];
+            const float scale = tables->scales[f], *a = columns[its[0]], *b = columns[its[1]], *c = columns[its[2]];
+            _Pragma("GCC ivdep") for (int i = 0; i < ROWS; i++) {
+                products[f][i] = scale * a[i] * b[i] * c[i];
+                squares[i] += products[f][i] * products[f][i];
             }
-            for (int i = 0; i < ROWS * !pass; i++) {
-                squares[i] = sqrtf(squares[i]);
-                shrinking[i] = tables->longest / (squares[i] > tables->longest ? squares[i] : tables->longest);
-            }
+        }
+        for (int i = 0; i < ROWS; i++) {
+            squares[i] = sqrtf(squares[i]);
+            shrinking[i] = tables->longest / (squares[i] > tables->longest ? squares[i] : tables->longest);
+        }
+        for (Size f = 0; f < tables->features; f++) {
+            int16_t shorts[ROWS], *line = values + f * rows + row;
+            EACH(half, 2) __builtin_prefetch(line + ROWS + half * ROWS / 2, 1, 2);
+            for (int i = 0; i < ROWS; i++) shorts[i] = (int16_t)(int32_t)rintf(products[f][i] * shrinking[i]);
+            if (count == ROWS) memcpy(line, shorts, sizeof shorts);
+            else memcpy(line, shorts, count * sizeof *shorts);
         }
         memcpy(lengths + row, squares, count * sizeof *lengths);
     }

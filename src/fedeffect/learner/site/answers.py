@@ -205,8 +205,9 @@ def _imbalance(balancing: Balancing) -> Sums:
         balancing.predictions.own,
         balancing.predictions.sample,
     )
+    last = own.features[-1 if own.places is None else own.places[-1]]
     (joint,) = sample.grams(
-        lambda rows: np.vstack([models.basis.fmap.features(sample.codes[:, rows]), own.features[-1:, rows]]),
+        lambda rows: np.vstack([models.basis.fmap.features(sample.codes[:, rows]), last[None, rows]]),
         np.append(models.basis.scales, own.scales[-1]),
         balancing.costs[None],
     )

@@ -50,9 +50,9 @@ class OwnColumns:
     """Those of the model's columns, if it shares the `features` with other models."""
 
     @classmethod
-    def of(cls, features: Features, basis: Basis, predictor: Floats, centre: float = 0.0) -> "OwnColumns":
-        last = _as_feature(predictor, centre)
-        return cls(np.vstack([features, last]), np.append(basis.scales, _PREDICTOR_RANGE))
+    def of(cls, sample: Sample, basis: Basis, predictor: Floats, centre: float = 0.0) -> "OwnColumns":
+        features, places = sample.features_and(basis, _as_feature(predictor, centre))
+        return cls(features, np.append(basis.scales, _PREDICTOR_RANGE), places)
 
     def predict(self, coefficients: Floats) -> Floats:
         """(functions, rows), from coefficients (functions, columns)."""
@@ -145,11 +145,10 @@ def fit_own(
     """A fit for each row of shared coefficients, which are those of the leading models."""
     models = design.models
     shared = sample.lines(models.basis, coefficients)
-    features = sample.features(design.basis)
     scales = residual_scales(models).tolist()
     fits = []
     for m, offset in enumerate(shared):
-        columns = OwnColumns.of(features, design.basis, offset, models.centres[m])
+        columns = OwnColumns.of(sample, design.basis, offset, models.centres[m])
         worth = sample.worth[m] / models.dispersions[m]
         regression = Regression(
             sample.labels[m], worth, models.links[m], design.precisions[m], scales[m], sample.exposure
@@ -173,7 +172,10 @@ class Regression(NamedTuple):
 
 
 def newton(regression: Regression, columns: OwnColumns, offset: Floats, start: Start | None = None) -> OwnFit:
-    """Newton's method, which halves any step that raises the loss, and keeps a curvature while it serves."""
+    """Newton's method, which halves any step that raises the loss, and keeps a curvature while it serves.
+
+    With a `start`, only the effects are wanted, so the residuals do not follow the last step.
+    """
     labels, worth, link, precisions, scale, exposure = regression
     given = offset, labels, worth, exposure if link == "log" else 1.0, LARGEST_RESIDUAL * scale, link
     effects, factor = start or (np.zeros(len(precisions)), None)
@@ -202,7 +204,7 @@ def newton(regression: Regression, columns: OwnColumns, offset: Floats, start: S
         if gain < (
             _CONVERGED_NEAR if start else _CONVERGED
         ):  # so short a step moves the residuals along a line
-            moves = weights * columns.predict(step[None])[0]
+            moves = 0.0 if start else weights * columns.predict(step[None])[0]
             return replace(fit, effects=effects + step, residuals=residuals - moves)
     return fit
 

@@ -110,7 +110,25 @@ class Sample:
         return sum(results, next(results))
 
     def features(self, basis: Basis) -> Features:
-        return self.recall(("features", id(basis)), lambda: (basis, basis.fmap.features(self.codes)))[1]
+        return self._block(basis)[0][: len(basis)]
+
+    def features_and(self, basis: Basis, last: Features) -> tuple[Features, Index]:
+        """A block, and the places in it of the basis's features and then of one more. It is seldom a copy."""
+        block, spare = self._block(basis)
+        if not spare:
+            return np.vstack([block[: len(basis)], last]), np.arange(len(basis) + 1)
+        block[place := spare.pop(0)] = last
+        return block, np.append(np.arange(len(basis)), place)
+
+    def _block(self, basis: Basis) -> tuple[Features, list[int]]:
+        """The features, and the places of the spare lines that follow them."""
+
+        def made() -> tuple[Features, list[int], Basis]:
+            block = np.empty((len(basis) + len(self.labels) + 2, self.rows), np.int8)
+            basis.fmap.features(self.codes, block[: len(basis)])
+            return block, list(range(len(basis), len(block))), basis  # which keeps its id in use
+
+        return self.recall(("features", id(basis)), made)[:2]
 
     def lines(self, basis: Basis, coefficients: Iterable[Floats]) -> list[Floats]:
         """Each function's value in every row. They are kept, and new ones share one pass over the terms."""

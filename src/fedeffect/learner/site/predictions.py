@@ -49,7 +49,6 @@ class Predictions:
     def of(cls, sample: Sample, design: OwnDesign, coefficients: Floats, effects: Floats) -> "Predictions":
         models, count = design.models, len(coefficients)
         shared = sample.lines(models.basis, in_parts(models.basis, coefficients))
-        sample.features(design.basis)
         own = sample.lines(design.basis, in_parts(design.basis, effects[:count, :-1]))
         by_model = []
         for m, (centre, link) in enumerate(zip(models.centres[:count], models.links, strict=False)):
@@ -87,9 +86,7 @@ class Predictions:
     def own(self) -> OwnColumns:
         """The outcome's, in each row's own arm."""
         basis = self.design.basis
-        return OwnColumns.of(
-            self.sample.features(basis), basis, in_own_arm(self.treated, self.own_predictors)
-        )
+        return OwnColumns.of(self.sample, basis, in_own_arm(self.treated, self.own_predictors))
 
     @cached_property
     def unbalanced(self) -> Weights:

@@ -19,7 +19,8 @@ from fedeffect.support import checkpoints
 Sums = dict[str, Floats]
 Stage = Callable[[Page, Sample], Sums]
 
-_BYTES_EACH_CODE, _BYTES_EACH_MODEL = 6, 400  # of a row, at the height of its page's work, and generous
+_BYTES_EACH_CODE, _BYTES_EACH_MODEL = 6, 400  # of a row, at the height of its page's work
+_SHARE_OF_ROOM = 0.75
 
 
 def page_sums(stage: Stage, cohort: Cohort, problem: Problem, most_rows: int) -> Sums:
@@ -47,5 +48,5 @@ def packed(layout: Layout, sums: Sums) -> Vector:
 def side_by_side(page: Page, problem: Problem) -> Workspace:
     """With no more threads than the site's memory has room for such pages."""
     row_bytes = _BYTES_EACH_CODE * len(problem.covariates) + _BYTES_EACH_MODEL * len(problem.models)
-    room = checkpoints.room_bytes() / (row_bytes * page.rows)
+    room = _SHARE_OF_ROOM * checkpoints.room_bytes() / (row_bytes * page.rows)
     return replace(page.workspace, threads=int(max(min(page.workspace.threads, room), 1)))

@@ -70,8 +70,8 @@ class Map:
     def __len__(self) -> int:
         return len(self.outer)
 
-    def features(self, codes: NDArray[np.int16]) -> NDArray[np.int8]:
-        return exact.features(self.outer, self.extended(codes))
+    def features(self, codes: NDArray[np.int16], out: NDArray[np.int8] | None = None) -> NDArray[np.int8]:
+        return exact.features(self.outer, self.extended(codes), out)
 
     def predict(self, codes: NDArray[np.int16], coefficients: NDArray[np.int16], units: Floats) -> Floats:
         return exact.predict_codes(self.outer, self.extended(codes), coefficients, units)

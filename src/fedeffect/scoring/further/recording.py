@@ -12,6 +12,7 @@ import numpy as np
 
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, Places
+from fedeffect.exact.features import take
 from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, expit, floats, log
 from fedeffect.learner.interface import in_own_arm
@@ -138,16 +139,16 @@ class Recorded:
         precisions = floats(
             [_INTERCEPT_PRECISION, *[_SLOPE_PRECISION] * (len(basis) - 1), _MULTIPLE_PRECISION]
         )
-        for offsets, (own, features) in zip(self.shared.by_arm(label, *places), self._arms, strict=True):
+        for offsets, (own, sample) in zip(self.shared.by_arm(label, *places), self._arms, strict=True):
             regression = Regression(labels[own], worth[own], link, precisions, exposure=exposure[own])
-            columns = OwnColumns.of(features, basis, offsets[own] / 2)
+            columns = OwnColumns.of(sample, basis, offsets[own] / 2)
             yield newton(regression, columns, offsets[own]).effects if len(own) else 0 * precisions
 
     @cached_property
-    def _arms(self) -> list[tuple[Places, Features]]:
+    def _arms(self) -> list[tuple[Places, Sample]]:
         """Each arm's rows."""
         return [
-            (own, self._features.take(own, axis=1))
+            (own, self._sample.with_codes(take(self._sample.codes, own)))
             for own in map(np.flatnonzero, (~self.rows.treated, self.rows.treated))
         ]
 

@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedeffect.cohort.rows import Block, Ending
+from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.row_sums import Whole, masked_sums, rounded
 from fedeffect.messages.score import sealed
@@ -58,7 +59,12 @@ def check_sums(
 
 def in_tails(plan: ScorePlan, propensity: Floats) -> Mask:
     """(tails, arms, rows): whether a row has less chance of the arm than that."""
-    return np.array([1 - propensity, propensity]) < sealed.tail_chances(plan)[..., None]
+    return _below(propensity, sealed.tail_chances(plan)[..., None])
+
+
+@fused
+def _below(propensity: Floats, chances: Floats) -> Mask:
+    return np.stack([1 - propensity, propensity]) < chances
 
 
 def unrecorded_sums(measure: Measure, rows: WeightedRows, known: Mask, chances: Floats | None) -> Whole:

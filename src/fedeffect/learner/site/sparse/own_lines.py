@@ -4,11 +4,12 @@ They are fitted afresh under each shared predictor, so its gradient has no part 
 Without them, hundreds of codes stand in for age, and a few steps cannot undo that.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from fedeffect.exact import linalg
+from fedeffect.exact.features import take
 from fedeffect.exact.maths import Floats, expit, total
 from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.passes import Sample
@@ -27,7 +28,7 @@ _SLOPE_PRECISION = 4.0
 def own_columns(sample: Sample, problem: Problem, breadth: Floats) -> OwnColumns:
     design = DesignColumns(problem.covariates)
     basis = Basis.of(design, [(), *linear_terms(design)])
-    return OwnColumns.of(sample.features(basis), basis, breadth - total(breadth) / len(breadth))
+    return OwnColumns.of(sample, basis, breadth - total(breadth) / len(breadth))
 
 
 @dataclass(frozen=True)
@@ -43,7 +44,8 @@ class OwnLines:
         rows = target.rows
         precisions = np.append(_INTERCEPT_PRECISION, np.full(len(columns.scales) - 1, _SLOPE_PRECISION))
         regression = Regression(target.labels, target.worth * weights[rows], "logistic", precisions)
-        columns = OwnColumns(columns.features.take(rows, axis=1), columns.scales)
+        if len(rows) < len(weights):
+            columns = replace(columns, features=take(columns.features.view(np.uint8), rows).view(np.int8))
         return cls(regression, columns, target.offset)
 
     def chances(self, predictor: Floats) -> Floats:
