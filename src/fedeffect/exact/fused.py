@@ -19,18 +19,15 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 _MOST_PROGRAMS = 256  # of one function
 
 
-class _Given(NamedTuple):
-    """All that a program needs to know of an argument that is an array or a float."""
-
-    op: Op
-    shape: tuple[int, ...]
-    dtype: np.dtype[Any]
+class _Given(tuple[Op, tuple[int, ...], np.dtype[Any]]):
+    """How an array or a float is read, its shape for one row, and its type. A program needs no more of it."""
 
 
 class _Program(NamedTuple):
     steps: NDArray[np.int32]
     literals: NDArray[np.float64]
-    results: list[tuple[Op, tuple[int, ...], Any]]
+    results: list[tuple[bool, tuple[int, ...], Any]]
+    """Whether each has a value for every row, the rest of its shape, and its type."""
     is_tuple: bool
 
 
@@ -48,30 +45,27 @@ def fused(function: Function) -> Function:
 
     @functools.wraps(function)
     def run(*given: Any, **shared: Any) -> Any:
-        if not native.kernels or isinstance(given[0], Traced) or not (rows := given[0].shape[-1]):
+        if not native.kernels or isinstance(given[0], Traced) or (rows := given[0].shape[-1]) < 2:
             return function(*given, **shared)
         kinds: list[Hashable] = []
         arrays: list[NDArray[Any]] = []
         for at, each in enumerate((*given, *shared.values())):
-            if not isinstance(each, np.ndarray | float):
-                kinds.append(each)
-            elif at < len(given) and not isinstance(each, float) and each.shape[-1] == rows:
-                kinds.append(_Given(Op.LOAD, (*each.shape[:-1], 1), each.dtype))
+            if isinstance(each, np.ndarray) and at < len(given) and each.shape[-1] != 1:
+                if each.shape[-1] != rows:
+                    raise ValueError(f"argument {at} of {function.__name__} does not have {rows} rows")
+                kinds.append(_Given((Op.LOAD, (*each.shape[:-1], 1), each.dtype)))
                 is_plain = each.strides[-1] == each.itemsize and each.flags.aligned
                 arrays.append((each if is_plain else each.copy()).reshape(-1, rows))
-            else:
+            elif isinstance(each, (np.ndarray, float)):
                 constant = np.asarray(each)
-                if at < len(given) and constant.shape[-1:] > (1,):
-                    raise ValueError(f"argument {at} of {function.__name__} does not have {rows} rows")
-                kinds.append(_Given(Op.CONSTANT, constant.shape, constant.dtype))
+                kinds.append(_Given((Op.CONSTANT, constant.shape, constant.dtype)))
                 arrays.append(constant.astype(np.float64).reshape(-1, 1))
-        program = program_for(tuple(kinds), tuple(shared))
-        results = [
-            np.empty((*shape, rows), dtype) if op == Op.STORE else np.zeros(shape, dtype)
-            for op, shape, dtype in program.results
-        ]
-        for result, (op, _, _) in zip(results, program.results, strict=True):
-            arrays.append(result.reshape(-1, rows if op == Op.STORE else 1))
+            else:
+                kinds.append(each)
+        program, results = program_for(tuple(kinds), tuple(shared)), []
+        for is_by_row, shape, dtype in program.results:
+            results.append(np.empty((*shape, rows), dtype) if is_by_row else np.zeros(shape, dtype))
+            arrays.append(results[-1].reshape(-1, rows if is_by_row else 1))
         native.kernels.evaluate(rows, program.steps, program.literals, *arrays)
         return tuple(results) if program.is_tuple else results[0]
 
@@ -90,7 +84,7 @@ def _compiled(function: Callable[..., Any], kinds: tuple[Hashable, ...], names: 
     for kind in kinds:
         if isinstance(kind, _Given):
             arrays += 1
-            arguments.append(trace.argument(kind.op, arrays, kind.shape, kind.dtype))
+            arguments.append(trace.argument(arrays, *kind))
         else:
             arguments.append(kind)
     positional = len(kinds) - len(names)
@@ -103,7 +97,9 @@ def _compiled(function: Callable[..., Any], kinds: tuple[Hashable, ...], names: 
             op, operands, shape = each.op, each.operands, each.shape
         else:
             op, operands, shape = Op.STORE, (trace.traced(each),), trace.traced(each).nodes.shape[:-1]
-        results.append((op, shape, {Op.STORE: operands[0].dtype, Op.SUM: np.int64}.get(op, np.float64)))
+        results.append(
+            (op is Op.STORE, shape, {Op.STORE: operands[0].dtype, Op.SUM: np.int64}.get(op, np.float64))
+        )
         lines = zip(*(operand.nodes.ravel().tolist() for operand in operands), strict=True)
         writes += [Node(op, nodes, array, line) for line, nodes in enumerate(lines)]
     return _Program(trace.program(writes), np.array(trace.literals, np.float64)[:, None], results, is_tuple)

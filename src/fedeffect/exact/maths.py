@@ -35,6 +35,9 @@ def total(x: ArrayLike, axis: int = -1) -> Floats:
     """The sum along one axis, by adding the second half to the first until one term is left."""
     terms = floats(x)
     if native.kernels and not isinstance(terms, Traced):
+        if terms.ndim == 1 and terms.flags.carray:  # the commonest, and often tiny
+            native.kernels.total(terms[None, :, None], one := np.empty((1, 1)))
+            return one[0, 0]
         at = normalize_axis_index(axis, terms.ndim)
         before, after = terms.shape[:at], terms.shape[at + 1 :]
         outer, inner, sums = math.prod(before), math.prod(after), np.empty(before + after)

@@ -38,7 +38,7 @@ class Trace:
     def node(self, node: Node) -> int:
         return self.nodes.setdefault(node, len(self.nodes))
 
-    def argument(self, op: Op, array: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> "Traced":
+    def argument(self, array: int, op: Op, shape: tuple[int, ...], dtype: np.dtype[Any]) -> "Traced":
         nodes = np.array(
             [self.node(Node(op, (), array, line)) for line in range(np.prod(shape, dtype=int))], int
         )
@@ -59,9 +59,10 @@ class Trace:
         return line
 
     def apply(self, op: Op, dtype: Any, *operands: Any, array: int = 0, line: int = 0) -> "Traced":
-        each = np.broadcast(*(self.traced(operand).nodes for operand in operands))
-        nodes = [self.node(Node(op, tuple(map(int, its)), array, line)) for its in each]
-        return Traced(self, np.array(nodes, int).reshape(each.shape), np.dtype(dtype))
+        each = np.broadcast_arrays(*(self.traced(operand).nodes for operand in operands))
+        by_node = zip(*(its.ravel().tolist() for its in each), strict=True)
+        nodes = [self.node(Node(op, its, array, line)) for its in by_node]
+        return Traced(self, np.array(nodes, int).reshape(each[0].shape), np.dtype(dtype))
 
     def program(self, results: Sequence[Node]) -> NDArray[np.int32]:
         """A step is an operation, the slot of its value, three operands' slots, an array and a line.
@@ -76,10 +77,11 @@ class Trace:
         for at in order:
             op, operands, array, line = nodes[at]
             slots[at] = free.pop() if free else count
-            count = max(count, slots[at] + 1)
-            steps.append([op, slots[at], *[*map(slots.get, operands), 0, 0, 0][:3], array, line])
-            ended = {each for each in operands if last_use[each] == at} | ({at} - last_use.keys())
-            free += sorted(slots[each] for each in ended if nodes[each].op != Op.CONSTANT)
+            count += slots[at] == count
+            steps.append([op.value, slots[at], *[*map(slots.get, operands), 0, 0, 0][:3], array, line])
+            for each in {*operands, at}:
+                if last_use.get(each, at) == at and nodes[each].op is not Op.CONSTANT:
+                    free.append(slots[each])
         return np.array(steps, np.int32).reshape(-1, 7)
 
 

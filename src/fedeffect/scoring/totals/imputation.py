@@ -58,7 +58,7 @@ class Imputing:
         limits: Floats | float = MOST_WEIGHT,
     ) -> Imputation:
         """`indices` are (indices, arms, rows), and `limits` are on 1 / G."""
-        given = treated, indices, followed.lived, followed.ending, known, limits
+        given = treated, indices, followed.lived, followed.ending, known, np.full(len(known), limits)
         return Imputation(followed, *_terms(*given, **self._models))
 
 
@@ -69,7 +69,7 @@ def _terms(
     lived: Floats,
     ending: NDArray[np.uint8],
     known: Mask,
-    limits: Floats | float,
+    limits: Floats,
     *,
     unspent: Floats,
     **by_arm: Floats,
