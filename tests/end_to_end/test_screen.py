@@ -9,7 +9,8 @@ import pytest
 import tomli_w
 
 from fedeffect.client import Client
-from tests.end_to_end.network import Network, fedeffect_json
+from fedeffect.site import operator
+from tests.end_to_end.network import PATIENCE_S, Network, eventually, fedeffect, fedeffect_json
 from tests.end_to_end.test_series import page
 
 HARMFUL = "=1+1"
@@ -90,3 +91,32 @@ def test_a_pair_that_fails_keeps_its_row(sites, tmp_path):
     table = pd.read_csv(tmp_path / "x.csv")
     assert table.state.tolist() == ["published"] * 3 + ["failed"] * 2
     assert table.reason[3:].notna().all()
+
+
+def test_one_approval_covers_a_screen_through_restarts_and_no_other_study(sites, tmp_path):
+    (tmp_path / "screen.toml").write_text(tomli_w.dumps(SCREEN))
+    (tmp_path / "policy.toml").write_text('[columns]\nany = ["*"]\n[approval]\nhold = true')
+    options = "--policy", tmp_path / "policy.toml", "--replicas", 1
+    with Network(sites, tmp_path / "home", *options) as network, Client(network.home) as client:
+        homes = [network.home_of(name) for name in network.names("site")]
+        screen = client.series.submit(SCREEN)
+        other = client.series.submit(SCREEN | {"covariates": [], "arms": [*HAZARDS][:2]})
+        for home in homes:
+            eventually(lambda home=home: {len(each.held) for each in operator.held_series(home)} == {3, 1})
+            shown = fedeffect("site", "held", "--home", home).stdout
+            assert f"{screen.id}  (from " in shown and "3 studies" in shown and '"usual",' in shown
+            fedeffect("site", "approve", screen.id, "--home", home)
+        for name in (*network.names("coordinator"), network.names("site")[0]):
+            network.kill(name)
+            network.restart(name)
+        done = client.series.wait(screen, timeout_s=PATIENCE_S, progress=False)
+        assert [member.figures.contributed for member in done.status.members] == [2, 2, 2]
+        assert client.series.show(other).state == "pending"
+        for home in homes:
+            assert [each.series for each in operator.held_series(home)] == [other.id]
+            fedeffect("site", "reject", other.id, "--home", home)
+        assert client.series.wait(other, timeout_s=PATIENCE_S, progress=False).state == "failed"
+        one_arm = network.command("show", screen.id, "--arm", HARMFUL).stdout
+        assert "2 of 3 studies" in one_arm and "é vs usual" not in one_arm
+        network.command("show", screen.id, "--arm", "unusual", expect=2)
+        assert "é vs usual" not in asyncio.run(page(network.home, f"series?id={screen.id}&arm=%3D1%2B1"))

@@ -62,8 +62,8 @@ def test_a_variant_that_replaces_the_cohort_keeps_to_its_pair():
 @pytest.mark.parametrize(
     ("document", "cause"),
     [
-        (LEVELS | {"arms": ["a"]}, "2 to 14"),
-        (LEVELS | {"arms": list(range(10**5))}, "2 to 14"),
+        (LEVELS | {"arms": ["a"]}, "2 to 32"),
+        (LEVELS | {"arms": list(range(10**5))}, "2 to 32"),
         (LEVELS | {"arms": ["a", "b", "A"]}, "'a' twice"),
         (LEVELS | {"arms": "drug"}, "`arms`"),
         (LEVELS | {"treatment": "drug = 'a'"}, "column's name alone"),
@@ -74,8 +74,8 @@ def test_a_variant_that_replaces_the_cohort_keeps_to_its_pair():
         (FLAT | {"arms": {"a": "x", "b": "y", "cohort": "age > 18"}}, r"`cohort` is under \[arms\]"),
         (FLAT | {"arms": {"a": "x", "b": "y", "c": "age"}}, "defines the treatment"),
         (LEVELS | {"variants": {"v": {"treatment": "x"}}}, "cannot change the arms"),
-        (LEVELS | {"arms": list(range(11)), "variants": {"v": {"seed": 1}}}, "110 studies"),
-        (LEVELS | {"arms": list(range(10)), "negative_controls": [f"n{k}" for k in range(500)]}, "20,000"),
+        (LEVELS | {"arms": list(range(23)), "variants": {"v": {"seed": 1}}}, "506 studies"),
+        (LEVELS | {"arms": list(range(21)), "negative_controls": [f"n{k}" for k in range(500)]}, "100,000"),
         (OMOP | {"arms": [*DRUGS]}, r"a key of \[new_users\]"),
         (OMOP | {"new_users": {"arms": [*DRUGS], "target": "a"}}, "takes the place of `target`"),
         (OMOP | {"new_users": {"arms": ["a", "b", "d"]}}, "Unknown concept set 'd'"),

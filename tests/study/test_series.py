@@ -60,7 +60,7 @@ def test_the_keys_by_which_earlier_releases_shared_models_are_accepted_and_chang
         ({"variants": {"v": {"follow_up": {"horizn": 3}}}}, "Did you mean 'horizon'"),
         ({"variants": {"v": {}}}, "changes nothing"),
         ({"variants": {"Main": {"seed": 1}}}, "would be called"),
-        ({"variants": {str(k): {"seed": k} for k in range(100)}}, "at most 100"),
+        ({"variants": {str(k): {"seed": k} for k in range(500)}}, "at most 500"),
         ({"outcomes": ["a", "b"]}, r"\[outcomes.NAME\]"),
         ({"outcomes": {"a": {"cohort": "x"}}}, "Unknown .* key 'cohort'"),
     ],

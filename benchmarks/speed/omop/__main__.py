@@ -1,6 +1,7 @@
 """Times OMOP studies at 40 hospitals of 60M patients, audits each, and compares it with the truth.
 
 A `week` has studies of 80 outcomes and some dry runs. A `screen` has 1,200 estimates, and two dry runs.
+`legend` has 30,030, of 231 pairs, and another analyst's studies meanwhile.
 
 \b
 python -m benchmarks.speed.omop local WORK week --scale 0.05 --offline 3 --slow 2 --kill
@@ -36,10 +37,11 @@ from fedeffect.local.ports import Ports
 
 SITES = click.option("--sites", default=40)
 trial_options = hosts.together(
-    click.argument("case", type=click.Choice(["week", "screen"])),
+    click.argument("case", type=click.Choice(["week", "screen", "legend"])),
     click.option("--scale", default=1.0, help="Multiplies every hospital's patients."),
     SITES,
     click.option("--seed", default=0, help="For the tables, the studies and the faults."),
+    click.option("--arms", default=22, help="In `legend`."),
     click.option("--studies", default=40),
     click.option("--an-hour", default=40.0, help="The rate at which they arrive."),
     click.option("--offline", default=0, help="Sites that are frozen or crashed at one time, on average."),
@@ -93,7 +95,7 @@ def machine(fleet: Path, work: Path, role: str, index: int, of: int, out: Path |
 def local(work: Path, **options: Any) -> None:
     """Run every machine's command here."""
     trial = Trial(**options)
-    world.write(trial.network(), trial.network().sites, trial.tables(work))
+    world.write(trial.network(), trial.network().sites, trial.tables(work), trial.is_branded)
     fleet = work / "fleet"
     shutil.rmtree(fleet, ignore_errors=True)
     command = [sys.executable, "-m", __package__, "machine", fleet, work, options.pop("case")]

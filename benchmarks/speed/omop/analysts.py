@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.promises.fleet import Fleet
-from benchmarks.speed.omop import world
+from benchmarks.speed.omop import brands, world
 from benchmarks.speed.omop.traffic import ANALYSTS, Arrival
 from benchmarks.speed.record import Outcome
 from benchmarks.speed.report import forced_s, spread
@@ -28,6 +28,7 @@ from fedeffect.synth import omop
 
 PATIENCE_S = 120.0
 LONGEST_S = 3600.0  # after which a study counts as failed
+FOLLOWED_AT_ONCE = 32  # of a screen's studies, which run in their order
 COMMON_EVENTS = 3000
 UNFINISHED = "It had not been published and judged when the record ended."
 
@@ -75,7 +76,7 @@ class Analysts:
 
         with self._recording_errors(arrival, f"unsent at {arrival.at_s}"):
             studies = self._submit(arrival)
-            with ThreadPoolExecutor(len(studies)) as threads:
+            with ThreadPoolExecutor(min(len(studies), FOLLOWED_AT_ONCE)) as threads:
                 list(threads.map(follow, arrival.questions(), studies))
 
     @contextmanager
@@ -96,7 +97,9 @@ class Analysts:
         with self._client(ANALYSTS[arrival.analyst]) as client:
             if arrival.kind != "screen":
                 return [client.submit(arrival.document(), dry_run=arrival.kind == "dry run").id]
-            members = client.series.submit(arrival.document()).status.members
+            began, screen = time.time(), client.series.submit(arrival.document())
+        print(f"{screen.id} was queued in {time.time() - began:.1f} s", file=sys.stderr)
+        members = screen.status.members
         by_pair = {(member.pair.target, member.pair.comparator): member.study for member in members}
         return [by_pair[each.target, each.comparator] for each in arrival.questions()]
 
@@ -110,7 +113,8 @@ class Analysts:
         title = f"{question.target} and {question.comparator}"
         what = f"{arrival.kind} {study} of {title}"
         print(f"at {arrival.at_s:.0f} s, {what}: {result.state} after {took_s:.1f} s", file=sys.stderr)
-        truth = self.truths.result()[world.with_one_truth(question)]
+        is_pair = isinstance(question, brands.Pair)
+        truth = self.truths.result()[question if is_pair else world.with_one_truth(question)]
         column = truth.question.outcomes.index(question.outcome)
         rows = {site: int(sums.weight[0, 0, column]) for site, sums in truth.sites.items()}
         outcome = Outcome(0, arrival.analyst, study, arrival.at_s, arrival.coverage, [])

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from benchmarks.promises.fleet import Fleet
 from benchmarks.speed import activity, trouble
 from benchmarks.speed.hosts import Host, node_at, until_stopped
-from benchmarks.speed.omop import analysts, traffic, world
+from benchmarks.speed.omop import analysts, brands, traffic, world
 from benchmarks.speed.traffic import peak_s
 from fedeffect import site
 from fedeffect.client import Client
@@ -38,7 +38,7 @@ APPROVE_EVERY_S = 10.0
 
 
 class Trial(msgspec.Struct, frozen=True):
-    case: Literal["week", "screen"]
+    case: Literal["week", "screen", "legend"]
     scale: float
     sites: int
     seed: int
@@ -47,11 +47,18 @@ class Trial(msgspec.Struct, frozen=True):
     offline: int
     slow: int
     kill: bool
+    arms: int = 22
+
+    @property
+    def is_branded(self) -> bool:
+        return self.case == "legend"
 
     def network(self) -> omop.Network:
         return world.network(self.scale, self.sites, self.seed)
 
     def plan(self) -> list[traffic.Arrival]:
+        if self.is_branded:
+            return traffic.legend(self.arms)
         return (
             traffic.week(self.studies, self.an_hour, self.seed) if self.case == "week" else traffic.screen()
         )
@@ -61,10 +68,13 @@ class Trial(msgspec.Struct, frozen=True):
         return trouble.Schedule(patients, self.offline, self.slow, self.seed)
 
     def tables(self, work: Path) -> Path:
-        return work.absolute() / f"tables-{self.scale:g}-{self.seed}"
+        return work.absolute() / f"tables-{self.scale:g}-{self.seed}{'-branded' * self.is_branded}"
 
-    def truths(self) -> dict[omop.Question, omop.Truth]:
-        return world.truths(self.network(), [each for arrival in self.plan() for each in arrival.questions()])
+    def truths(self) -> dict[omop.Question | brands.Pair, omop.Truth]:
+        asked = [each for arrival in self.plan() for each in arrival.questions()]
+        pairs = [each for each in asked if isinstance(each, brands.Pair)]
+        truths = world.truths(self.network(), [each for each in asked if each not in pairs])
+        return truths | (world.branded_truths(self.network(), pairs) if pairs else {})
 
 
 class Machine(msgspec.Struct, frozen=True):
@@ -86,7 +96,7 @@ class Machine(msgspec.Struct, frozen=True):
         hospitals = world.dealt(network, machines)[index]
         began = time.monotonic()
         tables = self.trial.tables(self.host.work)
-        world.write(network, hospitals, tables)
+        world.write(network, hospitals, tables, self.trial.is_branded)
         print(f"{len(hospitals)} hospitals' tables took {time.monotonic() - began:.0f} s", flush=True)
         homes = {each.name: self.host.fresh_home(each.name) for each in hospitals}
         niceness = NICENESS * (len(hospitals) > len(os.sched_getaffinity(0)))
@@ -147,6 +157,8 @@ async def _approve(homes: Collection[Path]) -> None:
     """Plays the staff who approve what the privacy budget holds. Each site's log lists those studies."""
 
     def approve(home: Path) -> None:
+        for series in staff.held_series(home):
+            staff.approve(home, series.series)
         for held in staff.held_studies(home):
             staff.approve(home, held.study)
 

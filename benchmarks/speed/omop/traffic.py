@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from itertools import combinations
 from typing import Any, Literal
 
+from benchmarks.speed.omop import brands
 from benchmarks.speed.traffic import zipf
 from fedeffect.synth import omop
 
@@ -27,8 +28,12 @@ class Arrival:
     kind: Literal["study", "dry run", "screen"]
     question: omop.Question
     coverage: dict[str, Any] | None
+    arms: int = 0
+    """A screen of so many brands, in place of the drugs."""
 
-    def questions(self) -> list[omop.Question]:
+    def questions(self) -> list[omop.Question] | list[brands.Pair]:
+        if self.arms:
+            return [brands.Pair(*pair) for pair in combinations(brands.commonest(self.arms), 2)]
         if self.kind != "screen":
             return [self.question]
         pairs = combinations(omop.DIABETES_DRUGS, 2)
@@ -36,7 +41,9 @@ class Arrival:
 
     def document(self) -> dict[str, Any]:
         document = self.question.document()
-        if self.kind == "screen":
+        if self.arms:
+            document = brands.document(self.arms)
+        elif self.kind == "screen":
             document |= {"title": "Screen", "new_users": {"arms": list(omop.DIABETES_DRUGS)}}
             for question in self.questions():
                 document["concepts"] |= question.document()["concepts"]
@@ -80,4 +87,14 @@ def screen() -> list[Arrival]:
         Arrival(0, 0, "dry run", question, DRY_RULE),
         Arrival(THINKING_S / 2, 0, "screen", question, RULES[1][1]),
         Arrival(2 * THINKING_S, 1, "dry run", other, DRY_RULE),
+    ]
+
+
+def legend(arms: int) -> list[Arrival]:
+    """The screen, and two studies of other drugs while it runs."""
+    other = omop.Question("golfoxib", "hotelofen", secondary_outcomes=omop.OUTCOMES[1:])
+    return [
+        Arrival(0, 0, "screen", brands.QUESTION, RULES[1][1], arms),
+        Arrival(THINKING_S, 1, "study", other, RULES[1][1]),
+        Arrival(3 * THINKING_S, 2, "study", replace(other, on_treatment=True), RULES[1][1]),
     ]

@@ -10,6 +10,7 @@ from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
+from benchmarks.speed.omop import brands
 from fedeffect.synth import omop
 from fedeffect.synth.omop.files import write_patients, write_vocabulary
 from fedeffect.synth.omop.patients import CHUNK_PATIENTS, chunks
@@ -48,7 +49,9 @@ def _parts(sites: Sequence[omop.Hospital]) -> list[tuple[omop.Hospital, range]]:
     ]
 
 
-def write(world: omop.Network, sites: Sequence[omop.Hospital], folder: Path) -> None:
+def write(
+    world: omop.Network, sites: Sequence[omop.Hospital], folder: Path, is_branded: bool = False
+) -> None:
     """A folder for each hospital that has none yet. Each of its tables is a folder of parts."""
     sites = [site for site in sites if not (folder / site.name).exists()]
     for site in sites:
@@ -57,7 +60,7 @@ def write(world: omop.Network, sites: Sequence[omop.Hospital], folder: Path) -> 
         write_vocabulary(site, _unfinished(folder, site))
     with every_core() as pool:
         parts = [(world, site, people, _unfinished(folder, site)) for site, people in _parts(sites)]
-        for written in [pool.submit(write_part, *part) for part in parts]:
+        for written in [pool.submit(write_part, *part, is_branded) for part in parts]:
             written.result()
     for site in sites:
         _unfinished(folder, site).rename(folder / site.name)
@@ -67,11 +70,15 @@ def _unfinished(folder: Path, site: omop.Hospital) -> Path:
     return folder / f".{site.name}"
 
 
-def write_part(world: omop.Network, site: omop.Hospital, people: range, folder: Path) -> None:
+def write_part(
+    world: omop.Network, site: omop.Hospital, people: range, folder: Path, is_branded: bool = False
+) -> None:
     scratch = folder / f".from-{people.start}"
     scratch.mkdir()
     write_patients(world, site, scratch, people)
     for file in scratch.iterdir():
+        if is_branded and file.stem.lower() == "drug_exposure":
+            brands.rebrand(file)
         (folder / file.stem).mkdir(exist_ok=True)
         file.rename(folder / file.stem / f"part-{-(-people.start // PART_PATIENTS)}{file.suffix}")
     scratch.rmdir()
@@ -92,6 +99,15 @@ def truths(world: omop.Network, questions: Collection[omop.Question]) -> dict[om
             for question, part in zip(distinct, found, strict=True):
                 sums[question][site.name] = sums[question].get(site.name, NO_SUMS) + part
     return {question: omop.Truth(question, sites) for question, sites in sums.items()}
+
+
+def branded_truths(world: omop.Network, pairs: Collection[brands.Pair]) -> dict[brands.Pair, omop.Truth]:
+    by_site: dict[str, Sums] = defaultdict(lambda: NO_SUMS)
+    parts = _parts(world.sites)
+    with every_core() as pool:
+        for (site, _), found in zip(parts, pool.map(partial(brands.sums, world), parts), strict=True):
+            by_site[site.name] += found
+    return {pair: brands.truth(by_site, *pair) for pair in pairs}
 
 
 def _sums(

@@ -24,7 +24,7 @@ from fedeffect.local.processes import STOP_SIGNALS
 from fedeffect.local.scratch import scratch_home
 from fedeffect.study.model import Study
 from fedeffect.study.parse import read_document, read_study
-from fedeffect.study.series import parse_series
+from fedeffect.study.series import check_series
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.study_api import Series, Status
 
@@ -44,7 +44,9 @@ def run_file(
     if table and not (holds_series(study) and names_a_table(table)):
         raise click.UsageError("--table needs a series, and a name that ends in .csv or .parquet.")
     if holds_series(study):
-        finish_series(_run_series(study, sites, replicas, policy, bundle, report, table, ahead), as_json)
+        finish_series(
+            _run_series(study, sites, replicas, policy, bundle, report, table, ahead, as_json), as_json
+        )
         return
     checked = read_study(study)
     with stoppable(), Steps() as steps:
@@ -109,8 +111,9 @@ def _run_series(
     report: Path | None,
     table: Path | None,
     ahead: HeadStart | None,
+    in_full: bool,
 ) -> SeriesResult:
-    parse_series(document := read_document(study))
+    check_series(document := read_document(study))
     with stoppable(), Steps() as steps, _temporary_network(sites, steps, replicas, policy, ahead) as network:
 
         def watch(series: Series) -> None:
@@ -119,14 +122,13 @@ def _run_series(
 
         calls = network.client.series
         result = calls.wait(calls.submit(document), progress=watch)
-        has_estimate = any(each.has_estimate for each in result.results.values())
-        if bundle and has_estimate:
+        if bundle and result.has_estimate:
             calls.export(result, bundle)
-        if report and has_estimate:
+        if report and result.has_estimate:
             calls.report(result, report)
-        if table and has_estimate:
+        if table and result.has_estimate:
             calls.export(result, table)
-        return result
+        return SeriesResult(result.status, dict(result.results)) if in_full else result
 
 
 @contextmanager

@@ -13,7 +13,7 @@ from fedeffect.client.series import SeriesResult
 from fedeffect.console import screens
 from fedeffect.console import series as compare
 from fedeffect.study.model import StudyError
-from fedeffect.study.spelling import some_of
+from fedeffect.study.spelling import some_of, unknown
 from fedeffect.study.strict import read_toml
 from fedeffect.wire.api import SERIES_PREFIX
 from fedeffect.wire.study_api import Series
@@ -33,17 +33,20 @@ def names_series(id: str, version: int | None = None) -> bool:
     return id.startswith(SERIES_PREFIX)
 
 
-def finish_series(result: SeriesResult, as_json: bool) -> None:
+def finish_series(result: SeriesResult, as_json: bool, arm: str | None = None) -> None:
     """Print a series, and exit with 1 if any of its studies failed or was never queued."""
     if as_json:
         click.echo(result.json())
     else:
-        show(*_parts(result.status))
+        show(*_parts(result.status, arm))
     if any(member.state in ("failed", "unsubmitted") for member in result.status.members):
         sys.exit(FAILED)
 
 
-def _parts(series: Series) -> Iterator[RenderableType]:
+def _parts(whole: Series, arm: str | None) -> Iterator[RenderableType]:
+    if arm is not None and arm not in screens.arms(whole):
+        raise click.UsageError(unknown("arm", arm, screens.arms(whole)))
+    series, arm = screens.with_one_arm(whole, arm)
     yield ""
     yield table(
         ["Study", "<Id", "Changes and limits"],
@@ -57,7 +60,10 @@ def _parts(series: Series) -> Iterator[RenderableType]:
     for sentence, names in compare.alerts(series):
         whose = "Every study" if len(names) == len(series.members) else some_of(names, 6, "; ")
         yield text("! ", "bold red") + text(f"{whose}: {sentence}", "not bold default")
-    yield f"\n{series.title or 'The series'}: {series.series} is {compare.standing(series)}."
+    if arm:
+        these = f"These are the {len(series.members)} of {len(whole.members)} studies that have {arm}."
+        yield text(f"\n{these} See another's with `fedeffect show ID --arm NAME`, or export them all.")
+    yield f"\n{whole.title or 'The series'}: {whole.series} is {compare.standing(whole)}."
 
 
 def _heat_map(heat: screens.HeatMap) -> Iterator[RenderableType]:

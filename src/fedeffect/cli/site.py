@@ -19,6 +19,7 @@ from fedeffect.site import operator, serve, without_pandas
 from fedeffect.site.access.coordinators import Coordinators, Seating
 from fedeffect.site.home import SiteHome
 from fedeffect.support import heap
+from fedeffect.wire.api import SERIES_PREFIX
 
 _SEVERITY_STYLES = {"error": "bold red", "warning": "yellow", "note": "dim"}
 _NOT_TOLD = "The network has NOT been told. Leave the node running until it is, or run this command again."
@@ -154,7 +155,15 @@ def held(home: Path, as_json: bool) -> None:
     studies = operator.held_studies(home)
     if as_json:
         return options.print_json(studies)
-    for study in studies:
+    series = operator.held_series(home)
+    for each in series:
+        heading = f"{each.series}  (from {each.analyst}): {each.studies} studies. {len(each.held)} wait now"
+        if each.over_budget:
+            heading += "\nWith this analyst's other recent studies, they could single out a patient."
+        first = next((study.question for study in studies if study.study in each.held), None)
+        words = ["One of them asks:", *operator.in_words(home, first)] if first and first.is_omop else []
+        show(text(heading, "bold"), *words, tomli_w.dumps(_without_nulls(each.file)))
+    for study in (study for study in studies if not any(study.study in each.held for each in series)):
         plain = _without_nulls(msgspec.to_builtins(study.question))
         asked = {key: value for key, value in plain.items() if value not in ([], {})}
         if not study.question.seed:
@@ -185,7 +194,7 @@ def _without_nulls(value: Any) -> Any:
 @options.study_id
 @options.node_home
 def approve(study: str, home: Path) -> None:
-    """Let a held study run here."""
+    """Let a held study, or all of a held series, run here."""
     operator.approve(home, study)
     note(f"Approved {study}.")
 
@@ -197,6 +206,8 @@ def reject(study: str, home: Path) -> None:
     """Decline a study, or stop one that is running. Nothing more of it will leave this site."""
     if not operator.reject(home, study):
         note(_NOT_TOLD)
+    if study.startswith(SERIES_PREFIX):
+        note("Answers that its studies already have still count, unless you reject each by its own id.")
     with suppress(operator.LogBroken):
         if any((entry.study, entry.kind) == (study, "summary") for entry in operator.release_log(home)):
             raise Failure(

@@ -57,7 +57,7 @@ def _submit_series(study: Path, home: Path, key: str, wait: bool, as_json: bool)
         if wait and result.state == "pending":
             note(f"Queued as {result.id}. It goes on if you stop waiting.")
             result = client.series.wait(result)
-    finish_series(result, as_json)
+        finish_series(result, as_json)
     if wait and result.state == "cancelled":
         sys.exit(FAILED)
 
@@ -80,13 +80,16 @@ def dry_run(study: Path, home: Path, as_json: bool) -> None:
 @options.home
 @options.version
 @click.option("--wait", is_flag=True, help="If the study is pending, wait until it is not.")
+@click.option("--arm", help="Of a screen, show only the pairs that have this arm.")
 @options.full
 @options.as_json
-def show_study(study: str, home: Path, version: int | None, wait: bool, full: bool, as_json: bool) -> None:
+def show_study(
+    study: str, home: Path, version: int | None, wait: bool, arm: str | None, full: bool, as_json: bool
+) -> None:
     """Print the latest acknowledged estimate of a study, or an explicit pending state."""
     with Client(home) as client:
         if names_series(study, version):
-            finish_series(client.series.wait(study) if wait else client.series.show(study), as_json)
+            finish_series(client.series.wait(study) if wait else client.series.show(study), as_json, arm)
             return
         result = client.show(study, version=version)
         finish(client.wait(study) if wait and result.state == "pending" else result, as_json, full=full)

@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import cache
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -30,10 +31,35 @@ if TYPE_CHECKING:
 
 SeriesLike: TypeAlias = str | PathLike[str] | Mapping[str, Any]
 
+_FETCHED_AT_ONCE = 100  # results
+
+
+class _Results(Mapping[str, Result]):
+    """Each is fetched when it is first read, at the version that the table shows."""
+
+    def __init__(self, client: "Client", status: study_api.Series) -> None:
+        self._members = {member.name: member for member in status.members if member.state != "unsubmitted"}
+        self._fetch = cache(lambda study, version: client.show(study, version=version or None))
+
+    def __getitem__(self, name: str) -> Result:
+        return self._fetch(self._members[name].study, self._members[name].version)
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._members
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._members)
+
+    def __len__(self) -> int:
+        return len(self._members)
+
 
 @dataclass(frozen=True, repr=False)
 class SeriesResult:
-    """`status` is the comparison table. `series["main"]` is one member's own result."""
+    """`status` is the comparison table. `series["main"]` is one member's own result.
+
+    In a series of over 100 studies, each of those is fetched when it is first read, so keep the client open.
+    """
 
     status: study_api.Series
     results: Mapping[str, Result]
@@ -45,6 +71,10 @@ class SeriesResult:
     @property
     def state(self) -> api.MemberState:
         return self.status.state
+
+    @property
+    def has_estimate(self) -> bool:
+        return not self.status.dry_run and any(member.version for member in self.status.members)
 
     def __getitem__(self, name: str) -> Result:
         if name not in self.results:
@@ -106,11 +136,11 @@ class SeriesCalls:
     def submit(self, series: SeriesLike, *, key: str | None = None, dry_run: bool = False) -> SeriesResult:
         """Queue every study. Repeating a `key` queues only the studies that the earlier call did not."""
         from fedeffect.study.parse import read_document
-        from fedeffect.study.series import parse_series
+        from fedeffect.study.series import check_series
 
         is_file = isinstance(series, str | PathLike)
         document = read_document(Path(series).expanduser()) if is_file else as_document(series)  # type: ignore[arg-type]
-        parse_series(document)
+        check_series(document)
         key = secrets.token_hex(16) if key is None else key
         submission = study_api.Submission(key=key, study=document, dry_run=dry_run)
         return self._with_results(self._client.call(routes.SUBMIT_SERIES, submission))
@@ -133,11 +163,11 @@ class SeriesCalls:
                 return self.wait(series, timeout_s=timeout_s, progress=steps.follow_series)
         deadline = time.monotonic() + timeout_s
         patiently = self._connection.despite_restarts
-        while (status := patiently(lambda: self._status(series), deadline)).state == "pending":
+        while (status := patiently(lambda: self._status(series, brief=True), deadline)).state == "pending":
             watch = (lambda _, status=status: progress(status)) if progress else False
             first = next(member.study for member in status.members if member.state == "pending")
             self._client.wait(first, timeout_s=max(deadline - time.monotonic(), 0), progress=watch)
-        return patiently(lambda: self._with_results(status), deadline)
+        return patiently(lambda: self.show(series), deadline)
 
     def cancel(self, series: str | SeriesResult) -> SeriesResult:
         """Stop its pending studies. Those that have published are kept."""
@@ -178,24 +208,23 @@ class SeriesCalls:
             page = series_report(shown.status, studies, None)
         write_text(Path(out).expanduser(), page)
 
-    def _status(self, series: str | SeriesResult) -> study_api.Series:
-        return self._client.call(routes.SHOW_SERIES, series=series if isinstance(series, str) else series.id)
+    def _status(self, series: str | SeriesResult, *, brief: bool = False) -> study_api.Series:
+        id = series if isinstance(series, str) else series.id
+        return self._client.call(routes.SHOW_SERIES, None, {"brief": "true"} if brief else None, series=id)
 
     def _with_results(self, status: study_api.Series) -> SeriesResult:
-        """The series with each study's result, fetched at the version that the table shows."""
-        queued = (member for member in status.members if member.state != "unsubmitted")
-        results = {each.name: self._client.show(each.study, version=each.version or None) for each in queued}
-        return SeriesResult(status, results)
+        results = _Results(self._client, status)
+        return SeriesResult(status, results if len(results) > _FETCHED_AT_ONCE else dict(results))
 
     def _estimated(self, series: str | SeriesResult) -> SeriesResult:
         shown = self.show(series) if isinstance(series, str) else series
-        if not any(result.has_estimate for result in shown.results.values()):
+        if not shown.has_estimate:
             state = "a dry run" if shown.status.dry_run else shown.state
             raise NotPublished(f"Series {shown.id} has no estimate: it is {state}.")
         return shown
 
     def _each(self, series: str | SeriesResult, state: str, act: Callable[[str], object]) -> SeriesResult:
-        for member in self._status(series).members:
+        for member in self._status(series, brief=True).members:
             try:
                 if member.state == state:
                     act(member.study)

@@ -129,8 +129,10 @@ def report_page(
     return _result(Paper(*parts), live=False, names_hidden=hide_names)
 
 
-def series_page(series: study_api.Series, *, live: bool = True) -> str:
-    return render("series", series=series, written=(), references=(), names_hidden=False, live=live)
+def series_page(series: study_api.Series, arm: str | None = None, *, live: bool = True) -> str:
+    shown, arm = screens.with_one_arm(series, arm)
+    parts = {"series": series, "shown": shown, "arm": arm, "written": (), "references": ()}
+    return render("series", names_hidden=False, live=live, **parts)
 
 
 def series_report(
@@ -159,9 +161,8 @@ def series_report(
         (name, status.study, study, methods(Paper(status, study, estimate, publication), study, cite))
         for name, status, study, estimate, publication in parts
     ]
-    return render(
-        "series", series=series, written=written, references=cite, names_hidden=hidden is not None, live=False
-    )
+    values = {"series": series, "shown": series, "arm": None, "written": written, "references": cite}
+    return render("series", names_hidden=hidden is not None, live=False, **values)
 
 
 def figure_file(exhibit: exhibits.Exhibit) -> str:

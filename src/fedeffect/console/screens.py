@@ -2,12 +2,15 @@
 
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from fedeffect.console import wording
 from fedeffect.console.exhibits import Line, TextTable
 from fedeffect.console.series import limits
 from fedeffect.wire.study_api import ArmCounts, Member, OutcomeFigures, Series, Span
 
 _SHADES_FROM = (1.0, 1.1, 1.5)  # of a ratio, at its interval's nearer end
+_MOST_ARMS_AT_ONCE = 8
 DEEPEST = len(_SHADES_FROM)
 _MEASURES = {"survival": "hazard ratio", "binary": "risk ratio", "continuous": "mean difference"}
 
@@ -31,6 +34,29 @@ class HeatMap:
     title: str
     pairs: list[str]
     rows: list[tuple[str, list[Cell]]]
+
+
+def arms(series: Series) -> list[str]:
+    pairs = (member.pair for member in series.members if member.pair)
+    return [*dict.fromkeys(name for pair in pairs for name in (pair.target, pair.comparator))]
+
+
+def with_one_arm(series: Series, arm: str | None = None) -> tuple[Series, str | None]:
+    """Only the pairs that have this arm. A screen that is too large to read whole begins with its first."""
+    names = arms(series)
+    if arm not in names:
+        arm = names[0] if len(names) > _MOST_ARMS_AT_ONCE else None
+    if arm is None:
+        return series, None
+    its = (each for each in series.members if each.pair and arm in (each.pair.target, each.pair.comparator))
+    return replace(series, members=tuple(its)), arm
+
+
+def lightened(series: Series, arm: str | None) -> Series:
+    """Without the figures that the page of this arm does not show."""
+    shown = {member.name for member in with_one_arm(series, arm)[0].members}
+    members = (each if each.name in shown else replace(each, figures=None) for each in series.members)
+    return replace(series, members=tuple(members))
 
 
 def heat_map(series: Series) -> HeatMap | None:

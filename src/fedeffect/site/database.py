@@ -45,6 +45,10 @@ CREATE TABLE IF NOT EXISTS admissions (
     PRIMARY KEY (fitting, version));
 CREATE TABLE IF NOT EXISTS over_budget (study TEXT, question TEXT, PRIMARY KEY (study, question));
 CREATE TABLE IF NOT EXISTS shown (study TEXT, question TEXT, PRIMARY KEY (study, question));
+CREATE TABLE IF NOT EXISTS series (
+    id TEXT PRIMARY KEY, analyst TEXT NOT NULL, file TEXT NOT NULL, shown_over INTEGER, is_approved INTEGER);
+CREATE TABLE IF NOT EXISTS in_series (series TEXT, digest TEXT, PRIMARY KEY (series, digest));
+CREATE TABLE IF NOT EXISTS held_in (study TEXT PRIMARY KEY, question TEXT, series TEXT, digest TEXT);
 CREATE TABLE IF NOT EXISTS pinned_for (
     study TEXT PRIMARY KEY REFERENCES pins ON DELETE CASCADE, submitted REAL);
 CREATE TABLE IF NOT EXISTS accounted (study TEXT PRIMARY KEY);

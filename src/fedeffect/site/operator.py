@@ -15,6 +15,7 @@ from fedeffect.identity.addresses import HomeError
 from fedeffect.site.access.approvals import Approvals, HeldStudy
 from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy
+from fedeffect.site.access.series_approvals import HeldSeries
 from fedeffect.site.check import check_table
 from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
@@ -40,6 +41,7 @@ from fedeffect.wire.dial import Dialler, Rejected, Unreachable
 
 __all__ = [
     "Finding",
+    "HeldSeries",
     "HeldStudy",
     "LogBroken",
     "LogEntry",
@@ -50,6 +52,7 @@ __all__ = [
     "accept_policy",
     "approve",
     "check_table",
+    "held_series",
     "held_studies",
     "in_words",
     "is_unheard_of",
@@ -132,6 +135,12 @@ def held_studies(home: Path) -> list[HeldStudy]:
         return approvals.held()
 
 
+def held_series(home: Path) -> list[HeldSeries]:
+    """The series of held studies, each of which can be approved or rejected as a whole, by its id."""
+    with _approvals(home) as approvals:
+        return approvals.series.held()
+
+
 def waiting_to_seal(home: Path) -> list[str]:
     """The studies that the running node can answer only sealed, while it may not seal."""
     site = _site(home)
@@ -158,7 +167,9 @@ def approve(home: Path, study: str) -> None:
             "Run `fedeffect site held` and `approve` there."
         )
     with _approvals(home) as approvals:
-        if not approvals.is_rejected(study) and approvals.decide(study, "approved"):
+        if not approvals.is_rejected(study) and (
+            approvals.decide(study, "approved") or approvals.series.approve(study)
+        ):
             return
         if study in approvals.waiting():
             raise NotFound(
@@ -176,13 +187,14 @@ def reject(home: Path, study: str) -> bool:
     BookStore(site).reject(study)
     with _approvals(home) as approvals:
         approvals.decide(study, "rejected")
+        approvals.series.release(study)
     return _is_in_step(site)
 
 
 def is_unheard_of(home: Path, study: str) -> bool:
     """Whether this machine has neither held nor answered the study."""
     with _approvals(home) as approvals:
-        was_held = approvals.was_held(study)
+        was_held = approvals.was_held(study) or approvals.series.is_known(study)
     return not (was_held or any(e.study == study for e in release_log(home)))
 
 

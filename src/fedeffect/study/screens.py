@@ -15,7 +15,7 @@ from fedeffect.study.pair import Pair
 from fedeffect.study.strict import convert
 from fedeffect.study.table import fold
 
-MAX_ARMS = 14  # whose 91 pairs fit in a series
+MAX_ARMS = 32  # whose 496 pairs fit in a series
 MAX_ARM_LENGTH = 100
 
 Document = Mapping[str, Any]

@@ -34,8 +34,8 @@ from fedeffect.study.terms import TIME_UNITS, terms_of
 from fedeffect.study.writing import as_written
 
 MAIN = "main"
-MAX_MEMBERS = 100  # a judgement, which bounds the work that one file can ask for
-MAX_ESTIMATES = 20_000  # and one which bounds the size of its table
+MAX_MEMBERS = 500  # a judgement, which bounds the work that one file can ask for
+MAX_ESTIMATES = 100_000  # and one which bounds the size of its table
 SECTIONS = ("outcomes", "variants")
 
 _OUTCOME_KEYS = (
@@ -55,6 +55,7 @@ _TIMED = {"horizon", "landmark", "treatment_time", "competing_time", "times", "o
 """The keys of [follow_up] that are in the unit of its `time`."""
 _MEASURING = {"outcome", "outcome_type", "outcome_bounds", "derived"}
 """The keys by which another outcome can be on a scale of its own."""
+_PAIRS_CHECKED = 15
 _VARIANTS_PER_NOISE = 8
 """Each so many variants add 1 to `noise`; journal/series.md checks that they fit a budget."""
 
@@ -74,7 +75,12 @@ def is_series(document: Document) -> bool:
     return is_screen(document) or any(section in document for section in SECTIONS)
 
 
-def parse_series(document: Document) -> list[SeriesMember]:
+def check_series(document: Document) -> None:
+    """Raises what `parse_series` would for the file or for its first few pairs, which is far quicker."""
+    parse_series(document, pairs=_PAIRS_CHECKED)
+
+
+def parse_series(document: Document, pairs: int | None = None) -> list[SeriesMember]:
     """The main study comes first. An error in any of them names that one."""
     compared = comparisons(document)
     outcomes = _section(document, "outcomes", _OUTCOME_KEYS)
@@ -84,11 +90,16 @@ def parse_series(document: Document) -> list[SeriesMember]:
         raise StudyError(f"The file makes {count:,} studies, but a series may have at most {MAX_MEMBERS}.")
     for name, variant in variants.items() if is_screen(document) else ():
         check_keeps_arms(name, variant)
-    members = [member for each in compared for member in _members(each, outcomes, variants)]
+    if (
+        pairs is None and len(compared) > _PAIRS_CHECKED
+    ):  # so that one with too many estimates is refused soon
+        parse_series(document, pairs=1)
+    members = [member for each in compared[:pairs] for member in _members(each, outcomes, variants)]
     for name, copies in Counter(fold(member.name) for member in members).items():
         if copies > 1:
             raise StudyError(f"Two studies of the series would be called {name!r}. Rename one.")
     estimates = sum(1 + len(other_outcomes(member.study)) for member in members)
+    estimates = estimates * len(compared) // len(compared[:pairs])
     if estimates > MAX_ESTIMATES:
         raise StudyError(
             f"The file's studies have {estimates:,} outcomes and negative controls in all, but a series may "
@@ -130,6 +141,11 @@ def _members(
             timed = _TIMED & table_in(of_variant, "follow_up").keys()
             if timed and _in_other_units(main, firsts[outcome]):  # its times are in the main study's unit
                 continue
+            if not (outcome or variant):
+                firsts[outcome] = main
+                read["outcomes", outcome] = {*(main.derived or ())}
+                members.append(_member(name, main, main.title, (), pair))
+                continue
             try:
                 written = changed(with_outcome(base, of_outcome), of_variant)
                 study = _parsed(written, comparison.in_an_arm)
@@ -149,17 +165,28 @@ def _members(
                 used[entry] |= {*(study.concepts or ())} - {*(unused_sets(study) if study.is_omop else ())}
             if variant and "noise" not in base.keys() | of_variant.keys():
                 study = structs.replace(study, noise=_noise(study, len(variants)))
-            title = of_variant.get("title") or ": ".join(filter(None, (main.title, name)))
-            study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
-            if pair:
-                arms = structs.replace(study.labels or Terms(), treated=pair.target, control=pair.comparator)
-                study = structs.replace(study, labels=arms)
-            members.append(SeriesMember(name, study, said, measure_of(study), pair))
+            members.append(_member(name, study, main.title, said, pair, of_variant.get("title")))
     check_placed(base, set().union(*read.values()))
     _check_are_read(document, "derived", "column", read)
     if not pair:  # a set may be another pair's
         _check_are_read(document, "concepts", "concept set", used)
     return members
+
+
+def _member(
+    name: str,
+    study: Study,
+    of_series: str,
+    changes: tuple[str, ...],
+    pair: Pair | None,
+    title: str | None = None,
+) -> SeriesMember:
+    title = title or ": ".join(filter(None, (of_series, name)))
+    study = structs.replace(study, title=title[-MAX_TITLE_LENGTH:])
+    if pair:
+        arms = structs.replace(study.labels or Terms(), treated=pair.target, control=pair.comparator)
+        study = structs.replace(study, labels=arms)
+    return SeriesMember(name, study, changes, measure_of(study), pair)
 
 
 def _labelled(

@@ -38,7 +38,7 @@ from fedeffect.wire.site_api import (
     Registration,
     Work,
 )
-from fedeffect.wire.study_api import Listing, Series, Status, Submission
+from fedeffect.wire.study_api import Listing, Series, SeriesFile, Status, Submission
 
 
 class Route(msgspec.Struct, frozen=True):
@@ -75,6 +75,8 @@ STREAM = Route("stream", "GET", "/v1/site/stream", _SITE,
 POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work, ("kept_s",))
 REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
+SERIES_FILE = Route("series_file", "GET", _ROUND + "/series", _SITE,
+                    "The series of an open round's study, to be approved as a whole.", None, SeriesFile)
 COMMITTEE = Route("committee", "GET", "/v1/committee", (*_SITE, "operator", "auditor"),
                   "The coordinators' keys, to which a site seals its sums.", None, Committee)
 SUMMARY = Route("summary", "PUT", _ROUND + "/summary", _SITE,
@@ -110,7 +112,8 @@ SUBMIT_SERIES = Route("submit_series", "POST", "/v1/series", ("analyst",),
                       "Queue a study with its [outcomes] and [variants], or those of them that the same key "
                       "has not queued yet.", Submission, Series)
 SHOW_SERIES = Route("show_series", "GET", "/v1/series/{series}", _READERS,
-                    "The comparison of a series' studies, each at its latest version.", None, Series)
+                    "The comparison of a series' studies, each at its latest version.", None, Series,
+                    ("brief",))
 COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
 CONCEPTS = Route("concepts", "GET", "/v1/concepts", _READERS, "The common OMOP concepts that match a search.",
                  None, Concepts, ("search",))
@@ -169,6 +172,7 @@ QUERY: dict[str, tuple[Any, str]] = {
         Annotated[str, Meta(max_length=64)],
         "The site would have sealed this, but not to these coordinators. Stands for them and its decisions.",
     ),
+    "brief": (bool, "Leave out the studies' figures."),
     "limit": (Annotated[int, Meta(ge=1, le=MAX_PAGE)], f"Studies on a page; {PAGE} unless given."),
     "before": (int, "The `before` of the previous page."),
     "owner": (str, "Only this analyst's studies."),

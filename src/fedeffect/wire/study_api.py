@@ -181,6 +181,12 @@ class Series(Wire, frozen=True):
     """Those on which any of its studies rests."""
 
 
+class SeriesFile(Wire, frozen=True):
+    """A series as it was submitted. It is null if the study has none, or its file was not kept."""
+
+    file: dict[str, Any] | None = None
+
+
 class Listing(Wire, frozen=True):
     """Studies, newest first. Pass `before` back for the next page; it is null on the last."""
 

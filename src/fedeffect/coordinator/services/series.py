@@ -9,14 +9,17 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
 from itertools import pairwise
+from typing import Any
 
 import msgspec
+from cachetools import LRUCache
+from msgspec.structs import replace
 
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.figures import of_counts, of_estimate
-from fedeffect.coordinator.services.studies import StudyService, Turn
+from fedeffect.coordinator.services.studies import StudyLookup, StudyService, Turn
 from fedeffect.coordinator.state import records
 from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.exact.message import canonical_json, sha256
@@ -25,11 +28,19 @@ from fedeffect.ledger.tasks import pages
 from fedeffect.study.model import Study, StudyError
 from fedeffect.study.pair import Pair
 from fedeffect.study.parse import folded
-from fedeffect.study.series import SeriesMember, measure_of, outcome_definition, parse_series
+from fedeffect.study.series import (
+    MAX_ESTIMATES,
+    MAX_MEMBERS,
+    SeriesMember,
+    measure_of,
+    outcome_definition,
+    parse_series,
+)
 from fedeffect.wire import api, study_api
 
 SERIES = "series/"
-FIGURES_CACHED = 50_000  # outcomes; a judgement
+FIGURES_CACHED = 2 * MAX_ESTIMATES  # outcomes
+STUDIES_CACHED = 4 * MAX_MEMBERS
 MEMBERS_AT_ONCE = 32
 """Members that are written together share their syncs (journal/overload.md)."""
 
@@ -53,6 +64,8 @@ class _Listed(records.StoredRecord, frozen=True, kw_only=True):
     time: float
     studies: str
     members: tuple[_Entry, ...]
+    file: dict[str, Any] | None = None
+    """As it was submitted, so that a hospital can approve it as a whole, unless that is too large to keep."""
 
 
 async def _turn(earlier: asyncio.Event, own: asyncio.Event) -> None:
@@ -67,6 +80,7 @@ class SeriesService:
         self._figures: AsyncCache[study_api.Figures] = AsyncCache(
             FIGURES_CACHED, lambda figures: 1 + len(figures.outcomes)
         )
+        self._outcomes: LRUCache[tuple[str, float], tuple[str, str, str]] = LRUCache(STUDIES_CACHED)
 
     async def submit(self, owner: str, submission: study_api.Submission) -> study_api.Series:
         id = api.SERIES_PREFIX + records.study_id(owner, submission.key)
@@ -87,6 +101,8 @@ class SeriesService:
             await self._check(owner, members)
             if len(value := records.encode(listed)) > MAX_VALUE_BYTES:
                 raise Denied(413, f"The series is larger than the limit of {MAX_VALUE_BYTES >> 10} KiB.")
+            if len(whole := records.encode(replace(listed, file=submission.study))) <= MAX_VALUE_BYTES:
+                value = whole
             value = await self._components.ledger.create(SERIES + id, value)
         stored = msgspec.json.decode(value, type=_Listed)
         is_same = stored.studies == digest or await self._queued_digest(id, stored) == digest
@@ -104,17 +120,26 @@ class SeriesService:
         return await self.show(id)
 
     async def _queue(self, id: str, listed: _Listed, member: SeriesMember, turn: Turn) -> None:
-        study = msgspec.to_builtins(member.study)
-        one = study_api.Submission(key=_key(id, member.name), study=study, dry_run=listed.dry_run)
+        study = records.study_id(listed.owner, key := _key(id, member.name))
         try:
-            await self._studies.submit(listed.owner, one, id, turn)
-        except Denied as error:
+            if (await self._components.ledger_cache.sync()).get(records.STUDIES + study) is None:
+                await self._studies.queue(study, listed.owner, member.study, listed.dry_run, id, turn)
+            if (await self._studies.find(study)).submitted.series != id:
+                raise Denied(409, f"The key {key!r} already names another study, {study}.")
+        except (Denied, StudyError) as error:
             rest = f"Series {id} is partly queued. Submit it again with the key {listed.key!r}."
-            raise Denied(error.status, f"In {member.name!r}: {error} {rest}") from error
+            raise Denied(
+                error.status if isinstance(error, Denied) else 400, f"In {member.name!r}: {error} {rest}"
+            ) from error
         finally:
             await turn()  # in case it took none
 
-    async def show(self, id: str) -> study_api.Series:
+    async def file(self, id: str | None) -> study_api.SeriesFile:
+        value = (await self._components.ledger_cache.sync()).get(f"{SERIES}{id}")
+        return study_api.SeriesFile(file=msgspec.json.decode(value, type=_Listed).file if value else None)
+
+    async def show(self, id: str, is_brief: bool = False) -> study_api.Series:
+        """A brief one lacks the studies' figures."""
         if (value := (view := await self._components.ledger_cache.sync()).get(SERIES + id)) is None:
             raise Denied(404, f"There is no series {id!r}.")
         listed, members = msgspec.json.decode(value, type=_Listed), []
@@ -134,18 +159,16 @@ class SeriesService:
             )
             if view.get(records.STUDIES + study) is not None:
                 found = self._studies.found(view, study)
-                asked = msgspec.json.decode(found.submitted.study, type=Study)
-                member = msgspec.structs.replace(member, measure=measure_of(asked))
-                definitions[-1] = outcome_definition(asked)
+                outcome, measure, definitions[-1] = await self._outcome_of(found)
                 guesses |= dict.fromkeys(found.submitted.guesses)
                 stage = found.latest
                 if stage.state == "pending" and stage.round:
                     awaited.update(self._studies.status(found).waiting_for)
-                figures = (
-                    await self._read(stage.result, asked.outcome, listed.dry_run) if stage.result else None
-                )
-                member = msgspec.structs.replace(
+                result = None if is_brief else stage.result
+                figures = await self._read(result, outcome, listed.dry_run) if result else None
+                member = replace(
                     member,
+                    measure=measure,
                     state=stage.state,
                     reason=stage.reason,
                     version=stage.version,
@@ -165,6 +188,14 @@ class SeriesService:
             waiting_for=tuple(sorted(awaited)),
             guesses=tuple(guesses),
         )
+
+    async def _outcome_of(self, found: StudyLookup) -> tuple[str, str, str]:
+        """Its name, measure and definition."""
+        if (known := self._outcomes.get(key := (found.id, found.submitted.time))) is None:
+            asked = msgspec.json.decode(found.submitted.study, type=Study)
+            known = self._outcomes[key] = asked.outcome, measure_of(asked), outcome_definition(asked)
+            await asyncio.sleep(0)  # a large series takes a while, and other calls go on
+        return known
 
     async def _queued_digest(self, id: str, listed: _Listed) -> str | None:
         """The hash that this release gives a series, which an earlier one may have queued with other keys."""
@@ -212,7 +243,7 @@ def _told_apart(members: list[study_api.Member], definitions: list[str]) -> Iter
     for member, definition in zip(members, definitions, strict=True):
         is_ambiguous = definition and len(meanings[member.measure]) > 1
         label = f"{member.measure} ({definition})" if is_ambiguous else member.measure
-        yield msgspec.structs.replace(member, measure=label)
+        yield replace(member, measure=label)
 
 
 def _key(series: str, name: str) -> str:

@@ -260,4 +260,5 @@ class ActiveStudy:
             dry_run=self.submitted.dry_run,
             committee=committee,
             submitted=self.submitted.time,
+            series=self.submitted.series,
         )

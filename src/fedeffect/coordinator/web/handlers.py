@@ -75,7 +75,9 @@ class Handlers:
             routes.SUMMARY: partial(take_summary, self._sites),
             routes.REFUSE: partial(take_refusal, self._sites),
             routes.SHOW: self._show,
-            routes.SHOW_SERIES: lambda call: self._series.show(call.request.match_info["series"]),
+            routes.SHOW_SERIES: lambda call: self._series.show(
+                call.request.match_info["series"], call.query("brief", False)
+            ),
             routes.LIST: self._list,
             routes.DEFINITION: self._definition,
             routes.ESTIMATE: self._estimate,
@@ -101,6 +103,7 @@ class Handlers:
             routes.DECISIONS: self._exchange,
             routes.ENQUIRE: self._enquire,
             routes.REQUEST: self._request,
+            routes.SERIES_FILE: self._series_file,
             routes.COMMITTEE: lambda _: self._components.seats.latest(),
             routes.WITHDRAW: self._withdraw,
             routes.SUBMIT: self._submit,
@@ -171,6 +174,10 @@ class Handlers:
         with self._components.presence.attending(call.caller.name, now()):
             await self._send_window.admit(call.request.transport, len(body))
         return content([body], headers)
+
+    async def _series_file(self, call: Call) -> study_api.SeriesFile:
+        await self._sites.request(call.caller.name, call.round)  # which must be open to the site
+        return await self._series.file((await self._studies.find(call.round.study)).submitted.series)
 
     async def _withdraw(self, call: Call) -> None:
         site = call.request.match_info["site"]

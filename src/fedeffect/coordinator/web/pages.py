@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from fedeffect.console import pages
+from fedeffect.console import pages, screens
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.replica import Coordinator
@@ -85,7 +85,8 @@ class Pages:
     async def _series(self, call: Call) -> web.Response:
         series = await self._series_service.show(call.request.query.get("id", ""))
         if series.members[0].pair:  # a screen's page is slow to draw
-            return _page((await self._pool.run(pages.series_page, series)).encode())
+            series = screens.lightened(series, arm := call.request.query.get("arm"))
+            return _page((await self._pool.run(pages.series_page, series, arm)).encode())
         return _page(pages.series_page(series).encode())
 
     async def _version(self, call: Call) -> web.Response:

@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from fedeffect.exact.message import canonical_json
+from fedeffect.site.access.series_approvals import SeriesApprovals
 from fedeffect.site.database import Database
 from fedeffect.study.model import Question
 from fedeffect.wire.site_api import Task
@@ -32,13 +33,19 @@ class Approvals:
     def __init__(self, database: Database, rejected: Callable[[], set[str]] = set) -> None:
         """`rejected` gives the studies that the hospital's log rejects, whichever machine entered them."""
         self._database, self._rejected = database, rejected
+        self.series = SeriesApprovals(database)
 
     def ask(
         self, task: Task, question: Question, since: datetime, *, over_budget: bool = False
     ) -> Decision | None:
         """An approval covers passing the budget only if the hospital was shown that."""
         names = (task.study, canonical_json(question).decode())
+        self.series.note_held(task, question)
         with self._database.transaction() as database:
+            if not over_budget and self.series.approval(
+                task, question
+            ):  # it came while the budget was checked
+                return "approved"
             row = *names, task.owner, task.title, since.isoformat()
             database.execute("INSERT OR IGNORE INTO approvals VALUES (?, ?, ?, ?, ?, NULL)", row)
             if (
@@ -56,6 +63,9 @@ class Approvals:
     def is_approved(self, study: str, question: Question) -> bool:
         names = study, canonical_json(question).decode()
         return bool(self._database.value(f"SELECT decision = 'approved' FROM approvals {_ONE}", *names))
+
+    def rejects(self, task: Task) -> bool:
+        return self.is_rejected(task.study) or (task.series is not None and task.series in self._rejected())
 
     def is_rejected(self, study: str) -> bool:
         """A rejection holds for the whole study, whatever the policy has become."""
@@ -103,3 +113,4 @@ class Approvals:
 
     def forget_undecided(self, study: str) -> None:
         self._database.change("DELETE FROM approvals WHERE study = ? AND decision IS NULL", study)
+        self._database.change("DELETE FROM held_in WHERE study = ?", study, durable=False)

@@ -152,7 +152,7 @@ class Gate:
 
     def still_allows(self, envelope: Envelope, policy: Policy) -> bool:
         """Whether the hospital's present word is the one under which this was packed."""
-        if envelope.kind == "summary" and envelope.task and self._approvals.is_rejected(envelope.task.study):
+        if envelope.kind == "summary" and envelope.task and self._approvals.rejects(envelope.task):
             return False
         return envelope.policy in (None, policy)
 
@@ -195,7 +195,7 @@ class Gate:
 
     def _objection(self, answer: ProposedSummary, policy: Policy) -> ProposedRefusal | None:
         question = question_of(answer.request)
-        reason = REJECTED if self._approvals.is_rejected(answer.task.study) else policy.denial(question)
+        reason = REJECTED if self._approvals.rejects(answer.task) else policy.denial(question)
         if answer.draft and not reason:
             reason = broken_limit(answer.draft, policy.release) or self._wrong_shape(answer, answer.draft)
         return ProposedRefusal(answer.task, answer.pin, "declined", reason, question) if reason else None

@@ -20,6 +20,7 @@ from fedeffect.wire import routes, site_api
 from fedeffect.wire.committee import Committee
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.stream import ANSWERS_AT_ONCE
+from fedeffect.wire.study_api import SeriesFile
 
 _LOOK_S = 0.04, 0.25
 """How often a call that is under way is checked again: one that tells of the table, sooner than it can be
@@ -123,6 +124,10 @@ class Link:
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")
         return body
+
+    async def series_file(self, task: site_api.Task) -> dict[str, Any] | None:
+        found: SeriesFile = await self._dialler.call(routes.SERIES_FILE, **_round(task))
+        return found.file
 
 
 def _round(task: site_api.Task) -> dict[str, Any]:

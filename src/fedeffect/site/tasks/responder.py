@@ -208,10 +208,13 @@ class Responder:
                 raise StudyError("The site holds OMOP tables, so a study needs [new_users] or [entry].")
             if reason := policy.denial(question):
                 return ProposedRefusal(task, pin, "declined", reason, question)
-            if self.approvals.is_rejected(task.study):
+            if self.approvals.rejects(task):
                 raise _Rejected
             cohorts = self._cohorts_of(task, question, policy, cohort_wanted or wanted)
-            if policy.approval.holds(task.owner) and not self.approvals.is_approved(task.study, question):
+            is_reviewed = policy.approval.holds(task.owner) and not self.approvals.series.approval(
+                task, question
+            )
+            if is_reviewed and not self.approvals.is_approved(task.study, question):
                 if task.pin:  # nobody is asked to approve a study whose table is gone
                     self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)
                 table = cohorts.current(aside) if cohorts else self.loader.current(aside)
@@ -345,10 +348,11 @@ class Responder:
 
     def _obey(self, verdict: Verdict, task: site_api.Task, question: Question) -> None:
         """A hospital that is reviewing the study anyway decides whether to sit out."""
+        if verdict.action == "answer" or self.approvals.series.approval(task, question) == "over budget":
+            return
         if verdict.action == "sit out" and not self.approvals.was_held(task.study):
             raise _SitsOut
-        if verdict.action != "answer":
-            self._await_approval(task, question)
+        self._await_approval(task, question)
 
     def _admitted_noise(
         self, task: site_api.Task, question: Question, version: str, check: Check

@@ -82,7 +82,7 @@ class Worker:
         self.waiting_to_seal: set[str] = set()
         """Studies, since the fitting rounds go on without the site, and it has no task between two."""
         self._noted: str | None = None
-        self._noting = asyncio.Lock()
+        self._noting, self._learning = asyncio.Lock(), asyncio.Lock()
 
     async def run(self) -> None:
         """Until cancelled. Then the tasks in hand stop at their next block of rows."""
@@ -150,7 +150,11 @@ class Worker:
         watch, timing = _Watch(self, job), asyncio.create_task(_keep_time(job))
         try:
             request, committee = await self._request(job)
-            return await self._task_threads.run(lambda: self._compute(job, request, committee, watch))
+            try:
+                return await self._task_threads.run(lambda: self._compute(job, request, committee, watch))
+            except Held:
+                await self._learn_series(job)
+                raise
         except Abandoned:
             self.scheduler.put_back(job, "queued", time.monotonic())
             self.events.log("abandoned", **names)
@@ -181,6 +185,13 @@ class Worker:
             self.scheduler.charge(job, seconds)
             self.events.busy_seconds.inc(seconds)
         return None
+
+    async def _learn_series(self, job: Job) -> None:
+        """Fetches a held study's series once, so that the hospital can decide on all of it."""
+        approvals, task = self.responder.approvals.series, job.task
+        async with self._learning:
+            if task.series and not await asyncio.to_thread(approvals.is_known, task.series):
+                await asyncio.to_thread(approvals.learn, task, await self.link.series_file(task))
 
     async def _request(self, job: Job) -> tuple[bytes, Committee]:
         carried, job.request, job.fetching = job.request, None, True
