@@ -1,5 +1,6 @@
 """In a browser, the study that leaves the form is the one that was entered, under true names."""
 
+import json
 import tomllib
 
 import pytest
@@ -13,6 +14,7 @@ from tests.console.browser import browser, console
 from tests.console.test_acting import choose, download, id_on, press
 from tests.end_to_end.network import PATIENCE_S
 from tests.faults.running import Running
+from tests.omop import test_atlas as atlas
 
 STUDY = omop.Question().document() | {
     "title": "Alfazide versus bravozide",
@@ -190,3 +192,27 @@ def test_names_are_hidden_in_a_study_whose_concept_set_excludes_something(networ
     network.client.report(result, tmp_path / "report.html", hide_names=True)
     report = (tmp_path / "report.html").read_text()
     assert f"less {heart + 1}" in report and not any(site.site in report for site in result.estimate.sites)
+
+
+def test_a_pasted_atlas_cohort_is_the_study_that_python_submits_and_the_report_states(
+    page, network, tmp_path
+):
+    (heart,) = STUDY["concepts"]["heart_failure"]
+    cohort = atlas.definition(rules=[atlas.group(atlas.related(atlas.event(), -30, -1, 0, 0))], limit="First")
+    cohort["ConceptSets"][0]["expression"]["items"][0]["concept"]["CONCEPT_ID"] = heart
+    prefix = unfolded(page).locator(f"input[value='{heart}']").get_attribute("name").removesuffix("include")
+    page.fill(f"[name='{prefix}include']", "")
+    page.fill(f"[name='{prefix}atlas']", json.dumps(cohort, indent=2))
+    press(page, "Count the patients")
+    assert "You changed what “heart_failure” includes" in page.get_by_role("alert").inner_text()
+    press(page, "Count the patients")
+    study = STUDY | {"concepts": STUDY["concepts"] | {"heart_failure": {"atlas": json.dumps(cohort)}}}
+    assert network.client.definition(id_on(page)).concepts == parse_study(study).concepts
+    press(page, "Change the study", "link")
+    assert parse_study(written(page)).concepts == parse_study(study).concepts
+
+    result = network.finish(network.client.submit(study))
+    network.client.report(result, tmp_path / "report.html", hide_names=True)
+    report = (tmp_path / "report.html").read_text()
+    assert "starting from day -30 up to day -1" in report and f"{heart}, with descendants" in report
+    assert [site.status for site in result.estimate.sites] == ["included"] * 3

@@ -287,4 +287,6 @@ def test_a_length_that_another_rule_makes_known_needs_no_landmark():
 )
 def test_criteria_that_no_translation_gives_are_refused(criteria):
     with pytest.raises(StudyError):
-        parse_study(cdm.study(concepts={"bleed": {"cohort": {"codesets": {}, "criteria": criteria}}}))
+        parse_study(
+            cdm.study(concepts={"bleed": {"translated": json.dumps({"codesets": {}, "criteria": criteria})}})
+        )

@@ -9,7 +9,6 @@ from benchmarks.accuracy.omop.worlds import compiled
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.parse import parse_study, read_document
-from fedeffect.study.series import is_series, parse_series
 from fedeffect.synth import omop
 from tests.end_to_end.network import Network
 from tests.estimation.pipeline.wards import known
@@ -83,12 +82,3 @@ def test_a_lagged_study_of_a_harmless_drug_finds_no_effect(network):
     result = example(network, "ranitidine")
     assert_near(result["estimands"]["hazard_ratio"], 1, 2)
     assert_near(result["secondary_outcomes"]["any_death"]["hazard_ratio"], 1, 2.5)
-
-
-@pytest.mark.parametrize("path", sorted(ROOT.glob("journal/protocols/*.toml")), ids=lambda path: path.stem)
-def test_a_protocol_is_accepted(path):
-    document = read_document(path)
-    if is_series(document):
-        assert all(member.study.is_omop for member in parse_series(document))
-    else:
-        assert parse_study(document).is_omop

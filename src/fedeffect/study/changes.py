@@ -12,7 +12,7 @@ from fedeffect.study.grammar import as_term, folded_condition, parse_condition
 from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import SiteChoice, Study, StudyError
 from fedeffect.study.omop.lowering import with_implied_keys
-from fedeffect.study.omop.sets import Cohort, ConceptSet, With, Without, as_set
+from fedeffect.study.omop.sets import ConceptSet, With, Without, as_set
 from fedeffect.study.screens import Document
 from fedeffect.study.spelling import unknown
 from fedeffect.study.strict import convert
@@ -133,7 +133,7 @@ def whole_set(keys: Document) -> dict[str, Any]:
 def _defined_anew(base: Document, name: str, given: object) -> object:
     if not isinstance(given, dict):
         return given
-    if given.keys() & {*_ID_KEYS, "of", "atlas", "cohort"}:
+    if given.keys() & {*_ID_KEYS, "of", "atlas", "translated"}:
         return whole_set(given)
     if given.get("death") and fold(name) in map(fold, table_in(base, "concepts")):
         raise StudyError(
@@ -154,7 +154,7 @@ def _merged(base: Document, changes: Document, kind: inspect.Type) -> dict[str, 
         is_known = bool(options) if isinstance(kind, inspect.StructType) else key in base
         if is_known and (value in (REMOVED, None) or (value == {} and isinstance(table, inspect.DictType))):
             merged.pop(key, None)
-        elif table and isinstance(value, dict) and getattr(table, "cls", None) not in (Cohort, With, Without):
+        elif table and isinstance(value, dict) and getattr(table, "cls", None) not in (With, Without):
             old = base.get(key) or {}
             if old and not value:
                 raise StudyError(f'`{key} = {{}}` changes nothing. To take it away, write `{key} = ""`.')

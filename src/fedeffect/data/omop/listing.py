@@ -15,7 +15,7 @@ from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.criteria.base import query_of
 from fedeffect.study.omop.definitions import Definitions, with_helpers
-from fedeffect.study.omop.sets import Cohort, ConceptSet
+from fedeffect.study.omop.sets import Cohort
 
 _NAME = "cohort"
 _BATCH_ROWS = 1 << 16
@@ -23,7 +23,7 @@ _BATCH_ROWS = 1 << 16
 
 def listed_episodes(engine: Engine, tables: Tables, cohort: Cohort) -> Iterator[dict[str, NDArray[Any]]]:
     """Each `person`, `day` and `last_day`, in order. Raises `TableError` for what the tables cannot tell."""
-    definitions = Definitions(with_helpers({_NAME: ConceptSet(cohort=cohort)}))
+    definitions = Definitions(with_helpers({_NAME: cohort.as_set()}))
     definitions.check()
     tables.store.check(Access())
     _check(tables, definitions)

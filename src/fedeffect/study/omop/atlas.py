@@ -217,7 +217,7 @@ def parse_export(text: str, where: str) -> ConceptSet:
             f"The text {where} is not a concept set's JSON as ATLAS exports it, nor a cohort's: {error}."
         ) from None
     try:
-        return ConceptSet(cohort=_translated(document))
+        return _translated(document).as_set()
     except StudyError as error:
         raise StudyError(f"The ATLAS cohort definition {where} cannot be translated. {error}") from None
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -47,6 +48,12 @@ def _codesets(sets: Mapping[str, ConceptSet]) -> dict[str, Codeset]:
     return {codeset_name(key): codeset for each in cohorts for key, codeset in each.codesets.items()}
 
 
+@lru_cache(256)
+def _reads_alone(concepts: ConceptSet) -> tuple[Read, ...]:
+    """Of an ATLAS definition, which reads no named set. Every round asks it again."""
+    return reads_of(concepts.criteria(_RECORDS), lambda _: ())
+
+
 class Definitions:
     """Of sets that are `with_helpers`."""
 
@@ -72,10 +79,13 @@ class Definitions:
         itself = (Read(concepts=name),)
         if self.sets[name].is_plain:
             return self._reads.setdefault(name, itself)
-        found = reads_of(
-            self.sets[name].criteria(_RECORDS),
-            lambda other: itself if other == _RECORDS else self.reads(other, (*readers, name)),
-        )
+        if self.sets[name].translated and not self.sets[name].operands:
+            found = _reads_alone(self.sets[name])
+        else:
+            found = reads_of(
+                self.sets[name].criteria(_RECORDS),
+                lambda other: itself if other == _RECORDS else self.reads(other, (*readers, name)),
+            )
         if len(found) > _MOST_READS:
             raise StudyError(f"The concept set {name!r} reads other sets in over {_MOST_READS:,} ways.")
         self._reads[name] = tuple(dict.fromkeys([*itself, *found]))

@@ -221,7 +221,7 @@ def _with_export_read(name: str, given: ConceptSet) -> ConceptSet:
         raise StudyError(f"The concept set {name!r} has `atlas`, so it cannot list concepts or have `of`.")
     read = parse_export(given.atlas, f"under {name!r}")
     return replace(
-        given, atlas=None, **{key: getattr(read, key) for key in (*Concepts.__struct_fields__, "cohort")}
+        given, atlas=None, **{key: getattr(read, key) for key in (*Concepts.__struct_fields__, "translated")}
     )
 
 

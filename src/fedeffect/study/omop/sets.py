@@ -1,8 +1,10 @@
 """A line under [concepts]: some concepts, and the criteria that make episodes of their records."""
 
 from collections.abc import Callable
+from functools import lru_cache
 from typing import Annotated, Literal
 
+import msgspec
 from msgspec import Meta, field
 from msgspec.structs import replace
 
@@ -55,8 +57,16 @@ class Cohort(Section, frozen=True, kw_only=True):
     codesets: dict[Annotated[str, Meta(pattern="^[a-z0-9_]{1,100}$")], Codeset]
     criteria: Chain
 
-    def __hash__(self) -> int:
-        return hash(self.criteria)
+    def as_set(self) -> "ConceptSet":
+        return ConceptSet(translated=msgspec.json.encode(self).decode())
+
+
+@lru_cache(256)
+def _decoded(text: str) -> Cohort:
+    try:
+        return msgspec.json.decode(text, type=Cohort)
+    except (ValueError, RecursionError) as error:
+        raise StudyError(f"A set's `translated` is no translation of an ATLAS definition: {error}.") from None
 
 
 class Without(Section, frozen=True, kw_only=True, omit_defaults=True):
@@ -89,8 +99,8 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     """Another set, whose episodes stand in place of records."""
     atlas: str | None = None
     """The JSON of an ATLAS export. Parsing puts what it defines in its place."""
-    cohort: Cohort | None = None
-    """Its episodes stand in place of records."""
+    translated: str | None = None
+    """A `Cohort`, whose episodes stand in place of records. As JSON, it costs little to copy or hash."""
     value: str | None = None
     unit: UnitId | None = None
     other_units: Annotated[tuple[tuple[UnitId, Factor], ...], Meta(max_length=20)] = ()
@@ -100,6 +110,10 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     min_days: Days | None = None
     with_: With | Annotated[tuple[With, ...], Meta(max_length=40)] = field(default=(), name="with")
     without: Without | Annotated[tuple[Without, ...], Meta(max_length=40)] = ()
+
+    @property
+    def cohort(self) -> Cohort | None:
+        return _decoded(self.translated) if self.translated else None
 
     @property
     def listed(self) -> tuple[int, ...]:
@@ -130,7 +144,7 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def is_derived(self) -> bool:
         """Whether it has no records of its own."""
-        return bool(self.of or self.cohort)
+        return bool(self.of or self.translated)
 
     @property
     def is_selective(self) -> bool:
