@@ -15,7 +15,7 @@ A protocol **fits** if the file states its day 0, arms, eligibility, main outcom
 - A file has one pair of drugs and a few of the outcomes. The limits admit the rest.
 
 **The verdicts are model-labelled, and the sources were read only in part.** "Read" says what was opened for this page. All other details, such as gaps and washouts in days, are from memory, so
-the files show that the rules can be stated, and are not replications. Their ids are placeholders. A test parses the 13 in `protocols/`, and runs the three in `examples/protocols/`.
+the files show that the rules can be stated, and are not replications. Their ids are placeholders. The 13 files have since been rewritten, in `examples/protocols/published/`, and the manual has today's verdicts. A test parsed them, and ran the three in `examples/protocols/`.
 
 | | Protocol | Read | Verdict | New constructs | What else is approximated |
 |---|---|---|---|---|---|

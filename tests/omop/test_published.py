@@ -49,7 +49,9 @@ class Hospital:
         for concept in (*everything, POSITIVE):
             self.rows["concept"].append((concept, "A placeholder", domain_of(concept), "S"))
             self.rows["concept_ancestor"].append((concept, concept))
-        for person in range(1500):
+        for person in range(
+            3000 if study.matching and study.matching.ratio == 100 else 1500
+        ):  # for its noise
             self.patient(person)
 
     def ids(self, name):
@@ -85,7 +87,7 @@ class Hospital:
             self.arms[0] | (self.arms[1] if is_first else set()) if design.entry else self.arms[not is_first]
         )
         records = [
-            (each, day) for each in chosen for day in range(0, 400 if domain_of(each) == "Drug" else 1, 28)
+            (each, day) for each in chosen for day in range(0, 2500 if domain_of(each) == "Drug" else 1, 28)
         ]
         records += [(each, day) for each in self.usual for day in (-200, -170, -140, -3)]
         records += [(each, draw.randint(-900, 1900)) for each in self.rare if draw.random() < 0.05]

@@ -50,6 +50,8 @@ class Labels(msgspec.Struct, frozen=True):
     treated: str
     control: str
     covariates: dict[str, str]
+    row: str | msgspec.UnsetType = msgspec.UNSET
+    """What is counted, unless it is a patient."""
 
 
 def labels(question: Question, summaries: Mapping[str, Message]) -> Labels:
@@ -58,7 +60,9 @@ def labels(question: Question, summaries: Mapping[str, Message]) -> Labels:
         names = read_provenance(question, summaries[site]).measurement_names | names
     design = design_of(question)
     first, second = design.arms
-    return Labels(second, f"no {second}", names) if design.entry else Labels(first, second, names)
+    if not design.entry:
+        return Labels(first, second, names)
+    return Labels(second, f"no {second}", names, "episode" if design.takes_all_episodes else msgspec.UNSET)
 
 
 def describe(question: Question, summaries: Mapping[str, Message]) -> tuple[dict[str, OmopSource], list[str]]:

@@ -32,9 +32,8 @@ class Paper:
         self.outcome = _spoken(terms.outcome or "the outcome")
         self.time_unit = terms.time_unit or "units of time"
         self.row = "patient" if self.estimate.omop else "record"  # a flat table may repeat a patient
-        limit = self.estimate.rows_per_patient
-        if self.study.counts_episodes if self.study else self.estimate.omop and limit and limit.has_repeats:
-            self.row = "episode"
+        if self.estimate.labels and self.estimate.labels.row:
+            self.row = self.estimate.labels.row
         self.is_risk = self.estimate.outcome_type != "continuous"
         self.level = wording.RISK if self.is_risk else Scale("Mean", terms.outcome_unit)
         self.difference = self.level._replace(name=f"{self.level.name} difference")
