@@ -28,7 +28,7 @@ INLINE Bytes narrowed(Shorts a, Shorts b) {
 
 /* Assembly, because GCC 12 copies the sum to another register around each of the intrinsics. */
 INLINE Ints add_pairs(Ints sum, Shorts a, Shorts b) {
-    __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+    __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(b), "vm"(a));
     return sum;
 }
 

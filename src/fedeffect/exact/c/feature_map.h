@@ -17,11 +17,17 @@ typedef struct {
     Ints part[DEPTH][2];
 } Wide;
 
+/* A pair of mixed columns that has some weight in a direction. */
+typedef struct {
+    int32_t pair, weights;
+} Mix;
+
 typedef struct {
     const FeatureMap *map;
     Tile *sources, *stored; /* the columns and then the directions; the stored atoms */
     Wide *pairs;            /* of mixed columns */
     int32_t *place;         /* for each atom, 1 + its place in `stored`, or 0 if it is made where it is used */
+    Mix *mixes;             /* each direction's, ended by one with no weights */
 } Work;
 
 INLINE Shorts every(int16_t x) { return x + (Shorts){0}; }
@@ -37,11 +43,17 @@ INLINE int start_work(Work *work, const FeatureMap *map) {
     for (Size i = 0; place && i < FACTORS * map->features; i++) place[map->factors[i] < 0 ? map->atom_count : map->factors[i]]++;
     for (Size a = 0; place && a < map->atom_count; a++) place[a] = place[a] > 1 && map->atoms[a].kind < ABOVE ? ++stored : 0;
     Tile *tiles = scratch((sources + stored + map->mixes) * sizeof(Tile));
-    *work = (Work){map, tiles, tiles + sources, (Wide *)(tiles + sources + stored), place};
-    return tiles && place;
+    Mix *mixes = scratch(map->directions * (map->mixes / 2 + 1) * sizeof *mixes), *mix = mixes;
+    for (Size d = 0; mixes && d < map->directions; d++, *mix++ = (Mix){0, 0})
+        for (int32_t p = 0; p < map->mixes / 2; p++) {
+            memcpy(&mix->weights, map->weights + d * map->mixes + 2 * p, sizeof mix->weights);
+            mix->pair = p, mix += mix->weights != 0;
+        }
+    *work = (Work){map, tiles, tiles + sources, (Wide *)(tiles + sources + stored), place, mixes};
+    return tiles && place && mixes;
 }
 
-INLINE void end_work(Work *work) { free(work->sources), free(work->place); }
+INLINE void end_work(Work *work) { free(work->sources), free(work->place), free(work->mixes); }
 
 INLINE void curve(const Work *work, Size number, Shorts t[DEPTH]) {
     const Atom *atom = work->map->atoms + number;
@@ -83,18 +95,18 @@ KERNEL void mix_columns(const Work *work) {
     const Size pairs = map->mixes / 2;
     for (Size p = 0; p < pairs; p++) EACH(j, DEPTH) EACH(h, 2)
         work->pairs[p].part[j][h] = (Ints)zipped(work->sources[2 * p].part[j], work->sources[2 * p + 1].part[j], h);
-    for (Size d = 0; d < map->directions; d++)
-        for (int first = 0; first < DEPTH; first += SOME) {
+    const Mix *mix = work->mixes;
+    for (Size d = 0; d < map->directions; d++, mix++) {
+        const Mix *start = mix;
+        EACH(part, DEPTH / SOME) {
+            const int first = part * SOME;
             Ints sums[SOME][2];
             EACH(j, SOME) EACH(h, 2) sums[j][h] = WEIGHT_UNIT / 2 + (Ints){0};
-            for (Size p = 0; p < pairs; p++) {
-                int32_t both;
-                memcpy(&both, map->weights + 2 * (d * pairs + p), sizeof both);
-                if (both) EACH(j, SOME) EACH(h, 2)
-                    sums[j][h] = add_pairs(sums[j][h], (Shorts)work->pairs[p].part[first + j][h], (Shorts)(both + (Ints){0}));
-            }
+            for (mix = start; mix->weights; mix++) EACH(j, SOME) EACH(h, 2)
+                sums[j][h] = add_pairs(sums[j][h], (Shorts)work->pairs[mix->pair].part[first + j][h], (Shorts)(mix->weights + (Ints){0}));
             EACH(j, SOME) work->sources[map->columns + d].part[first + j] = unzipped(sums[j][0] >> 8, sums[j][1] >> 8);
         }
+    }
 }
 
 KERNEL void read_tile(const Work *work, Codes codes, Size row, Size count) {
