@@ -2,16 +2,16 @@
 
     python -m benchmarks.speed.site_rounds TABLES KEPT [--rows 8000000] [--case whole]... [--threads 2]
 
-To time release 0.2.0, use this file as of commit b7d131e. TABLES holds the Parquet files, which
-releases can share. KEPT holds one release's snapshots, and the requests of a network of six middling
-hospitals, which --fresh makes again. Two other studies come first, so the table is warm. A study's total
-leaves out the rounds that only a few sites are asked.
+TABLES holds the Parquet files, which releases can share. KEPT holds one release's snapshots, and requests
+from six middling hospitals, which --fresh makes again. Two other studies come first, so the table is
+warm. The hospital is never asked to propose terms.
 """
 
 import resource
 import shutil
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field, replace
@@ -20,15 +20,16 @@ from pathlib import Path
 from typing import Any
 
 import click
+import numpy as np
 import threadpoolctl
 
 from fedeffect import synth
 from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.sources.source import Source
-from fedeffect.disclosure.protect import protect
+from fedeffect.disclosure.outgoing import outgoing
 from fedeffect.exact.message import Message, sha256
-from fedeffect.local.inprocess import Run, run_study
+from fedeffect.local.inprocess import run_study
 from fedeffect.messages.pooled import learner_request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sections import sections_of
@@ -40,7 +41,6 @@ from fedeffect.study.parse import parse_study
 
 SITE = "hospital_01"
 NETWORK = (800_000, 700_000, 600_000, 520_000, 440_000, 20_000)
-IF_ASKED = ("propose", "train")
 
 
 @dataclass(frozen=True)
@@ -110,31 +110,24 @@ def task_of(request: Message) -> str:
     return "+".join(dict.fromkeys(steps))
 
 
-def cpu_seconds() -> float:
-    return sum(sum(resource.getrusage(who)[:2]) for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
-
-
 def answer(request: Message, table: Snapshot, workspace: Workspace) -> Message:
-    summary = answers.answer(request, SITE, table, Limits(), workspace).summary
-    return protect(request, SITE, summary, Limits()).summary
+    draft = answers.answer(request, SITE, table, Limits(), workspace)
+    return outgoing(request, SITE, draft, Limits()).summary
 
 
 def replay(rounds: Iterable[Message], table: Snapshot, lasting: Workspace) -> str:
-    """The study's core-seconds and wall time, its last digest and interval, and core-seconds by round."""
-    used, waited = dict[str, float](), 0.0
+    """Core-seconds and seconds, in all and by round, and the last summary's digest."""
+    spent = defaultdict[str, np.ndarray](lambda: np.zeros(2))
     with tempfile.TemporaryDirectory(dir=lasting.folder) as work:
         workspace = replace(lasting, folder=Path(work))
         for request in rounds:
-            task, began, before = task_of(request), time.monotonic(), cpu_seconds()
+            began = np.array([time.process_time(), time.monotonic()])
             summary = answer(request, table, workspace).encode()
-            digest = sha256(summary)[:8]
-            used[task] = used.get(task, 0.0) + cpu_seconds() - before
-            waited += (time.monotonic() - began) * (task not in IF_ASKED)
-    whole = sum(seconds for task, seconds in used.items() if task not in IF_ASKED)
-    steps = "  ".join(f"{task} {seconds:.3f}" for task, seconds in used.items())
-    effect = Run(request, {SITE: Message.decode(summary)}, ()).estimate.effect
-    interval = f"{effect.low:.4f} to {effect.high:.4f}"
-    return f"study {whole:6.3f} core-s {waited:6.3f} s  {digest} ({interval})  {steps}"
+            spent[task_of(request)] += [time.process_time(), time.monotonic()] - began
+    figures = {"study": sum(spent.values()), **spent}
+    return sha256(summary)[:8] + "".join(
+        f"  {task} {used:.2f}/{waited:.2f}" for task, (used, waited) in figures.items()
+    )
 
 
 def warm(case: Case, table: Snapshot, common: Path) -> None:
@@ -153,7 +146,6 @@ def warm(case: Case, table: Snapshot, common: Path) -> None:
 @click.argument("kept", type=Path)
 @click.option("--rows", "sizes", type=int, multiple=True, default=[8_000_000, 200_000, 20_000])
 @click.option("--case", "cases", type=click.Choice(list(CASES)), multiple=True, default=list(CASES)[:3])
-@click.option("--asked", is_flag=True, help="Also time the rounds that only a few sites are asked.")
 @click.option("--fresh", is_flag=True, help="Make the requests again, after a change to the planner.")
 @click.option("--cold", is_flag=True, help="Run no other study first.")
 @click.option("--threads", default=1)
@@ -162,7 +154,6 @@ def main(
     kept: Path,
     sizes: tuple[int, ...],
     cases: tuple[str, ...],
-    asked: bool,
     fresh: bool,
     cold: bool,
     threads: int,
@@ -183,9 +174,7 @@ def main(
                     kept, threads, store=WorkStore(Path(common))
                 )  # with what a site remembers
                 for name in names:
-                    rounds = [each for each in requests[name] if asked or task_of(each) not in IF_ASKED]
-                    if CASES[name].after:  # the encoding must be made again, as the study is another
-                        rounds = rounds[-1:]
+                    rounds = requests[name][-1:] if CASES[name].after else requests[name]
                     print(f"{rows:>9,} {name:<9}{replay(rounds, table, lasting)}", flush=True)
     print(f"peak {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024:.0f} MiB")
 
