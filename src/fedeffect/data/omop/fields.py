@@ -53,7 +53,7 @@ class Spelling(NamedTuple):
             source.skip_lines,
             source.time_zone,
             tuple((fold(column), held) for column, held in source.times.items()),
-            bool(source.postgres),
+            source.is_database,
         )
 
     def reading(self, column: str) -> zones.Reading:

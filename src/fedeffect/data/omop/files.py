@@ -1,4 +1,4 @@
-"""OMOP tables in Parquet or CSV files. Each file is read as a flat table's would be."""
+"""OMOP tables in Parquet or CSV files, or Delta tables. Each is read as a flat table's would be."""
 
 import datetime
 import zlib
@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedeffect.data.omop import cdm, fields, folder
-from fedeffect.data.sources import delimited, folders
+from fedeffect.data.sources import delimited, delta, folders
 from fedeffect.data.sources.files import existing, stamp
 from fedeffect.data.sources.parts import Part, file_part
 from fedeffect.data.sources.readers import open_parquet, parquet_batches
@@ -55,7 +55,7 @@ class FileReader:
     def batches(self) -> Iterator[dict[str, Any]]:
         """Batches of the wanted columns, as they are stored. The first has no rows."""
         try:
-            for batch in self._text() if is_text(self.path) else self._parquet():
+            for batch in self._stored():
                 names = [fold(name) for name in batch.schema.names]
                 for name in sorted(name for name in self._wanted if names.count(name) > 1):
                     raise Unreadable(f"{self.path} has two columns named {name}.")
@@ -71,6 +71,11 @@ class FileReader:
             if getattr(error, "errno", None):
                 raise
             raise TableError(f"Cannot read {self.path}. It may be unfinished.", str(error)) from None
+
+    def _stored(self) -> Iterator[Any]:
+        if delta.is_commit(self.path):
+            return delta.read_batches(self.path, lambda name: fold(name) in self._wanted)
+        return self._text() if is_text(self.path) else self._parquet()
 
     def _text(self) -> Iterator[Any]:
         """Athena's vocabulary files are in UTF-8, have tabs, and quote nothing."""

@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from fedeffect.data.omop import cdm, clocks, derived, exports, fields, files, postgres, strays
+from fedeffect.data.omop import cdm, clocks, databases, derived, exports, fields, files, postgres, strays
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.pages import Page
@@ -113,7 +113,7 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
     with Threads(threads) as pool:
         store, writers, copies, state = _read(source, folder, pool)
         index = store.index
-        if not source.postgres:
+        if not source.is_database:
             index.faults.update(_misplaced(store, source, copies, allowance))
         for name, writer in writers.items():
             if name in index.faults:
@@ -137,12 +137,14 @@ def _read(
 ) -> tuple[Store, dict[str, Writer], dict[str, list[_Copy]], object | None]:
     """The store's pages are in the order of the source."""
     faults: dict[str, Fault] = {}
-    opened: Callable[..., Any] = postgres.opened if source.postgres else files.opened
+    opened: Callable[..., Any] = (
+        postgres if source.postgres else databases if source.is_database else files
+    ).opened
 
     with opened(source) as (readers, state, written):
         writers = {each.table.name: Writer(each.table, folder / each.table.name) for each in readers}
         copies = [_Copy(reader, writers[reader.table.name], at) for at, reader in enumerate(readers)]
-        each = map if source.postgres else pool.map  # a database has one connection
+        each = map if source.is_database else pool.map  # a database has one connection
         guesses = _write(copies, fields.Spelling.of(source), faults, each)
         parts = tuple(
             pool.map(

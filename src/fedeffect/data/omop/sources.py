@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import Any
 
 from fedeffect.data.omop import cdm, folder
-from fedeffect.data.sources.files import existing
+from fedeffect.data.sources.files import existing, signature
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.exact.message import canonical_json, sha256
 
@@ -25,7 +25,9 @@ A standby's snapshot lists no running transaction, so a commit may leave it the 
 
 
 def is_omop(source: Source) -> bool:
-    return source.schema is not None or (source.path is not None and folder.is_omop(Path(source.path)))
+    if source.is_database:
+        return source.query is None
+    return source.path is not None and folder.is_omop(Path(source.path))
 
 
 def state(source: Source) -> object | None:
@@ -35,8 +37,10 @@ def state(source: Source) -> object | None:
 
         with postgres.read_only(source) as cursor:
             return schema_state(cursor, source)
+    if source.is_unwatched:
+        return None
     try:
-        return folder.signature(existing(source))
+        return signature(source) if source.is_database else folder.signature(existing(source))
     except OSError as error:
         raise TableError(f"Cannot read {source.path}: {error.strerror}.") from None
 

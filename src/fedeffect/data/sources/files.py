@@ -2,11 +2,12 @@
 
 import datetime
 import hashlib
+import secrets
 from pathlib import Path
 from typing import NamedTuple
 
 from fedeffect.data.sources import folders
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import PLACES, Source, TableError
 
 
 class Stamp(NamedTuple):
@@ -30,6 +31,8 @@ def signature(source: Source) -> object:
         from fedeffect.data.sources import postgres
 
         return postgres.checksum(source)
+    if source.is_unwatched:
+        return secrets.token_hex()
     return [stamp(file) for file in files(source)]
 
 
@@ -44,15 +47,17 @@ def digests(source: Source) -> list[str]:
 
 
 def files(source: Source) -> list[Path]:
-    if source.postgres is not None:
+    if source.is_server:
         return []
     path = existing(source)
+    if source.is_database and (log := path.with_name(f"{path.name}.wal")).exists():
+        return [path, log]
     return list(folders.walk(path)) if path.is_dir() else [path]
 
 
 def existing(source: Source) -> Path:
     if source.path is None:
-        raise TableError("The source needs either `path`, or both `postgres` and `query`.")
+        raise TableError(f"The source needs {PLACES}.")
     if not Path(source.path).exists():
         raise TableError(f"{source.path} does not exist.")
     return Path(source.path)

@@ -10,9 +10,10 @@ from itertools import chain, islice
 from pathlib import Path
 from urllib.parse import unquote
 
+from fedeffect.data.sources import delta
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, TableError, Unreadable, is_text
 
-_TABLE_FORMAT_MARKS = ("_delta_log", ".hoodie", "metadata/*.metadata.json")
+_TABLE_FORMAT_MARKS = (".hoodie", "metadata/*.metadata.json")
 COPY_MARK = re.compile(
     r"[ ._-]*(?<![^ ._/-])(copy of|bak|backup|copy|old|orig|new|tmp|\(\d+\))(?![^ ._/-]) ?|~", re.IGNORECASE
 )
@@ -28,6 +29,9 @@ def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
     """Every file, through links, but for those that writers hide with a leading full stop or underscore."""
     if (real := os.path.realpath(folder)) in within:
         raise Unreadable(f"{folder} is a link to a folder that holds it. Remove the link.")
+    if (folder / delta.LOG).is_dir():
+        yield delta.latest_commit(folder)
+        return
     paths = sorted(folder.iterdir())
     shown = [path for path in paths if path.name[0] not in "._" or (path.name[0] == "_" and "=" in path.name)]
     if (folder / "_temporary" / "0").is_dir() and folder / _FINISHED not in paths:
@@ -45,9 +49,11 @@ def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQU
     for inner in {Path(), *(parent for path in paths for parent in path.parents)}:
         if any(next((folder / inner).glob(mark), None) for mark in _TABLE_FORMAT_MARKS):
             raise Unreadable(
-                f"{folder / inner} is a Delta, Hudi or Iceberg table, whose files also hold deleted and "
+                f"{folder / inner} is a Hudi or Iceberg table, whose files also hold deleted and "
                 "replaced rows. Export its current rows as plain Parquet."
             )
+    if len(files) > 1 and (commit := next(filter(delta.is_commit, files), None)):
+        raise Unreadable(f"{commit.parent.parent} is a Delta table, which cannot be a part of another.")
     if not files:
         raise TableError(f"{folder} holds no Parquet file.")
     known, seen, alike = {*paths}, dict[str, Path](), dict[object, Path]()

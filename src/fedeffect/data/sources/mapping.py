@@ -202,7 +202,7 @@ class MappedSource:
 
     def _moments(self, name: str, dates: Any, given: Any, is_counted: bool = False) -> zones.Moments:
         source, found = self._source, self._findings.get(name)
-        settings = zones.Reading(source.time_zone, self._times.get(name), bool(source.postgres))
+        settings = zones.Reading(source.time_zone, self._times.get(name), source.is_database)
         written = zones.Moments(dates, zones.offsets(given))
         read = zones.read(written, found.reading if found else settings, self._blank_dates)
         if is_counted:

@@ -15,7 +15,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from fedeffect.data.sources import delimited, folders, headers, identifier_names, postgres, statistical
+from fedeffect.data.sources import (
+    databases,
+    delimited,
+    delta,
+    folders,
+    headers,
+    identifier_names,
+    postgres,
+    statistical,
+)
 from fedeffect.data.sources.files import existing, files
 from fedeffect.data.sources.source import (
     PARQUET_SUFFIXES,
@@ -66,16 +75,22 @@ def read_parts(
     """
     if source.postgres is not None:
         return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
+    if source.is_database:
+        return _gathered(databases.read_batches(source, sign))
     path = existing(source)
     if path.is_dir():
-        return _named(_parquet_folder(path, files(source), source), source)
+        if len(found := files(source)) == 1 and delta.is_commit(found[0]):
+            return _gathered(delta.read_batches(found[0]))
+        return _named(_parquet_folder(path, found, source), source)
     if path.name.lower().endswith(PARQUET_SUFFIXES):
         return _named(iter([_ParquetFile(path, {})]), source)
     if is_text(path):
         return _gathered(delimited.read_cells(path, source, keep_blank_rows, expected), typed=False)
     if path.suffix.lower() in STATISTICAL_SUFFIXES:
         return _gathered(statistical.read_batches(path, source))
-    raise TableError(f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt or .dta.")
+    raise TableError(
+        f"{path} does not end in .parquet, .csv, .tsv, .csv.gz, .sas7bdat, .xpt, .dta or .duckdb."
+    )
 
 
 def is_parquet(source: Source) -> bool:

@@ -11,6 +11,7 @@ from msgspec import structs
 
 from fedeffect.data.omop.folder import is_omop
 from fedeffect.data.sources.source import (
+    DUCKDB_SUFFIX,
     PARQUET_SUFFIXES,
     STATISTICAL_SUFFIXES,
     TEXT_SUFFIXES,
@@ -23,11 +24,11 @@ from fedeffect.study.strict import convert, read_toml
 
 SETTINGS_SUFFIX = ".source.toml"
 
-_READ = (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES)
+_READ = (*TEXT_SUFFIXES, *PARQUET_SUFFIXES, *STATISTICAL_SUFFIXES, DUCKDB_SUFFIX)
 _UNREAD = (
     *(".xlsx", ".xlsm", ".xlsb", ".xls", ".ods", ".sav", ".zsav", ".por", ".rds", ".rda", ".rdata"),
     *(".feather", ".arrow", ".orc", ".avro", ".parq", ".jsonl", ".ndjson", ".pkl", ".pickle", ".h5"),
-    *(".sqlite", ".sqlite3", ".duckdb", ".mdb", ".accdb", ".dbf", ".psv", ".tab"),
+    *(".sqlite", ".sqlite3", ".mdb", ".accdb", ".dbf", ".psv", ".tab"),
 )
 _MAYBE_TEXT = (".txt", ".dat")
 _STARTS = {
@@ -56,7 +57,7 @@ def find_sources(folder: Path) -> dict[str, Source]:
     stated = {
         file.name.removesuffix(SETTINGS_SUFFIX): _read(file) for file in folder.glob(f"*{SETTINGS_SUFFIX}")
     }
-    sources = {name: source for name, source in stated.items() if source.path or source.postgres}
+    sources = {name: source for name, source in stated.items() if source.path or source.is_server}
     claimed = [Path(source.path).resolve() for source in sources.values() if source.path]
     unread: dict[str, Path] = {}
     for path in sorted(folder.iterdir()):
@@ -79,7 +80,7 @@ def find_sources(folder: Path) -> dict[str, Source]:
         )
     for name in sorted(stated.keys() - sources.keys()):
         raise TableError(
-            f"{folder / name}{SETTINGS_SUFFIX} has no table beside it, and names no `path` or `postgres`."
+            f"{folder / name}{SETTINGS_SUFFIX} has no table beside it, and names no `path` or database."
         )
     if not sources:
         raise TableError(f"{folder} holds no Parquet, CSV, SAS or Stata table.")

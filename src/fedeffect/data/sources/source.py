@@ -19,6 +19,10 @@ MAYBE_TEXT_SUFFIXES = (".txt", ".txt.gz")
 """Notes have these too, so such a file is a table only if the settings or its own name say so."""
 PARQUET_SUFFIXES = (".parquet", ".pq")
 STATISTICAL_SUFFIXES = (".sas7bdat", ".xpt", ".dta")
+DUCKDB_SUFFIX = ".duckdb"
+PLACES = (
+    "either `path`, or one of `postgres`, `adbc` and `odbc` with a `query` (or a `schema`, for OMOP tables)"
+)
 
 _FAULTS = (*ACCEPTABLE, "repeated parts")
 TimesHeld = Literal["as written", "instants", "dates and instants"]
@@ -68,10 +72,13 @@ class TableLocked(TableError):
 
 
 class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Either `path`, or `postgres` with `query` or `schema`. All but `columns` use the network's names."""
+    """A `path`, or a database with a `query` or a `schema`. All but `columns` use the network's names."""
 
     path: str | None = None
     postgres: str | None = None
+    adbc: dict[str, str] = field(default_factory=dict)
+    """The `driver`, and its options."""
+    odbc: str | None = None
     query: str | None = None
     schema: str | None = None
     """Of OMOP tables. Those of the vocabulary may be in a `vocabulary_schema` of their own."""
@@ -113,10 +120,11 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
 
     def __post_init__(self) -> None:
         selections = (self.query is not None) + (self.schema is not None)
-        if selections != (self.postgres is not None) or (self.path and self.postgres):
-            raise ValueError(
-                "Give either `path`, or both `postgres` and `query` (or `schema`, for OMOP tables)"
-            )
+        places = sum(map(bool, (self.path, self.postgres is not None, self.adbc, self.odbc)))
+        if places > 1 or not self.is_server <= selections <= self.is_database:
+            raise ValueError(f"Give {PLACES}")
+        if self.adbc and "driver" not in self.adbc:
+            raise ValueError("`adbc` needs a `driver`")
         for name in self.declared:
             if name != fold(name) and fold(name) in map(fold, self.declared.keys() - {name}):
                 raise ValueError(f"Column {name!r} is declared twice. Letter case does not count")
@@ -135,6 +143,19 @@ class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit
             raise ValueError('`decimal` must be "." or ","')
         if self.separator is not None and len(self.separator.encode()) != 1:
             raise ValueError("`separator` must be one ASCII character")
+
+    @property
+    def is_server(self) -> bool:
+        return self.postgres is not None or self.is_unwatched
+
+    @property
+    def is_unwatched(self) -> bool:
+        """Whether only reading all of its rows again could tell that they have changed."""
+        return bool(self.adbc or self.odbc)
+
+    @property
+    def is_database(self) -> bool:
+        return self.is_server or (self.path or "").lower().endswith(DUCKDB_SUFFIX)
 
 
 def is_text(file: Path) -> bool:

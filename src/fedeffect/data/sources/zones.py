@@ -31,7 +31,7 @@ class Reading(NamedTuple):
     """The hospital's. With none, an instant stays on the clock on which it is written."""
     declared: TimesHeld | None = None
     is_from_server: bool = False
-    """PostgreSQL stores no zone, so the one that its cells state is only the server's."""
+    """A database stores no zone, so the one that its cells state is only the server's."""
     date_zones: tuple[str, ...] = ()
     """Those whose midnights are dates."""
     presumed: str | None = None

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.folder import table_files
-from fedeffect.data.sources.files import Stamp, existing, files, signature, stamp
+from fedeffect.data.sources.files import Stamp, digests, existing, files, signature, stamp
 from fedeffect.data.sources.parts import checksums, file_checksum, file_name
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, Source, TableError
 from fedeffect.site.loading.manifest import Manifest
@@ -22,8 +22,9 @@ _LEAST_PAUSE_S, _IDLE_TIMES = 5.0, 10  # before a source that has changed is rea
 
 
 def lone_file(source: Source) -> Stamp | None:
-    """Of a source that is one file, behind any link."""
-    return stamp(Path(source.path).resolve()) if source.path and Path(source.path).is_file() else None
+    """Of a source that is one file, behind any link. A database may be changing at any time."""
+    is_lone = source.path and not source.is_database and Path(source.path).is_file()
+    return stamp(Path(source.path or "").resolve()) if is_lone else None
 
 
 def _was_written_in_place(now: Stamp, before: Stamp) -> bool:
@@ -63,7 +64,7 @@ class Changes:
 
     def state(self, source: Source) -> str | None:
         """A hash that changes whenever the rows may have. None if only reading them could tell."""
-        if source.postgres:
+        if source.is_server:
             state = omop.state(source) if source.schema else None
             return None if state is None else omop.key_of(state)
         with self._looking(source):
@@ -104,6 +105,8 @@ class Changes:
 
 def _has_checksums(source: Source, manifest: Manifest) -> bool:
     listed = checksums(manifest.parts)
+    if source.is_database and source.path:
+        return {omop.key_of(digests(source))} == {*listed.values()}
     if source.schema:
         from fedeffect.data.omop import postgres  # a site of a flat table never loads DuckDB
 

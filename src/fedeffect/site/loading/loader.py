@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from fedeffect.data.omop import cdm, store
 from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.store import Store
-from fedeffect.data.sources.files import existing, files, signature
+from fedeffect.data.sources.files import digests, existing, files, signature
 from fedeffect.data.sources.parts import Part, checksums, file_part
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError, TableLocked, Unreadable
 from fedeffect.identity.addresses import HomeError
@@ -63,9 +63,15 @@ class Loader:
     def source(self) -> Source:
         """A site waits out settings that it cannot read, since the last ones may name the wrong table."""
         try:
-            return self._home.source()
+            source = self._home.source()
         except HomeError as error:
             raise TableError(str(error)) from None
+        if source.is_unwatched and not source.max_age_hours:
+            raise TableError(
+                "The site cannot see when this database changes. Set `max_age_hours` in [source] to how long "
+                "after a refresh its copy may serve, such as 30."
+            )
+        return source
 
     def manifest(self) -> Manifest | None:
         manifest = read_manifest(self._home.manifest_file)
@@ -111,9 +117,9 @@ class Loader:
     def recent(self) -> Loaded:
         """The same, but a database is taken to be as it was at the last look."""
         source, manifest = self.source(), self.manifest()
-        if not (source.postgres and manifest and (loaded := self._serving(source, manifest))):
+        if not (source.is_server and manifest and (loaded := self._serving(source, manifest))):
             return self._current()
-        if self._changes.were_found(manifest) and not _is_young(source, manifest):
+        if (source.is_unwatched or self._changes.were_found(manifest)) and not _is_young(source, manifest):
             raise self._not_refreshed(manifest)
         return loaded
 
@@ -135,7 +141,7 @@ class Loader:
         is_ready = (
             self._changes.needs_no_refresh(source, manifest)
             or (manifest and _is_young(source, manifest))
-            or not self._changes.have_come(source, manifest)
+            or not self._may_have_changed(source, manifest)
         )
         return None if is_ready else str(self._not_refreshed(manifest))
 
@@ -188,7 +194,7 @@ class Loader:
 
     def _current(self, aside: Aside = nullcontext) -> Loaded:
         """A query or a load of OMOP tables may take minutes, so it runs `aside`."""
-        is_slow = self.source().postgres or (self._seen and self._seen.is_omop)
+        is_slow = self.source().is_database or (self._seen and self._seen.is_omop)
         with aside() if is_slow else nullcontext(), self._lock:
             if self._is_stopping:
                 raise TableError("The site is stopping.")
@@ -199,11 +205,16 @@ class Loader:
                 return loaded if loaded and is_same else self._rebuilt(source, None)
             if manifest and loaded and _is_young(source, manifest):
                 return loaded
-            has_changed = self._changes.have_come(source, manifest)
+            has_changed = self._may_have_changed(source, manifest)
             self._looked_at = time.monotonic()
             if has_changed:
                 raise self._not_refreshed(manifest)
             return loaded or self._rebuilt(source, manifest)
+
+    def _may_have_changed(self, source: Source, manifest: Manifest | None) -> bool:
+        if source.is_unwatched:
+            return not (manifest and _is_young(source, manifest))
+        return self._changes.have_come(source, manifest)
 
     def _serving(self, source: Source, manifest: Manifest) -> Loaded | None:
         """The manifest's copy, if it is sound and was made by these settings."""
@@ -259,7 +270,8 @@ class Loader:
         if manifest is None:
             return NotRefreshed(f"The source has not been loaded. {_ADVICE}")
         when = f"{manifest.refreshed:%Y-%m-%d %H:%M} UTC"
-        return NotRefreshed(f"The source has changed since it was loaded at {when}. {_ADVICE}")
+        has = "may have" if self.source().is_unwatched else "has"
+        return NotRefreshed(f"The source {has} changed since it was loaded at {when}. {_ADVICE}")
 
     @contextmanager
     def _alone(self, *, waits: bool) -> Iterator[None]:
@@ -291,12 +303,15 @@ def _settings(source: Source, is_omop: bool) -> str:
 
 
 def _flat_parts(source: Source, snapshot: Snapshot, state: object) -> tuple[Part, ...]:
-    if source.postgres:
+    if source.is_server:
         return (Part(name=QUERY, rows=snapshot.rows, checksum=omop.key_of(state)),)
-    path = existing(source)
-    parts = tuple(
-        file_part(file, path, _rows(file) if path.is_dir() else snapshot.rows) for file in files(source)
-    )
+    path, found = existing(source), files(source)
+    if source.is_database:
+        parts: tuple[Part, ...] = (
+            Part(name=QUERY, rows=snapshot.rows, checksum=omop.key_of(digests(source))),
+        )
+    else:
+        parts = tuple(file_part(file, path, _rows(file) if found[1:] else snapshot.rows) for file in found)
     if signature(source) != state:
         raise TableError(f"{path} changed while it was read.")
     return parts

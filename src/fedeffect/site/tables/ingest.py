@@ -79,7 +79,9 @@ def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotMa
         f"Column {name!r} identifies patients, so no study can use it. If not, rename it under [columns]."
         for name in sorted(mapped.identifying - {identifier and identifier.name})
     ]
-    mapping = structs.replace(source, path=None, postgres=None, query=None, max_age_hours=None)
+    mapping = structs.replace(
+        source, path=None, postgres=None, adbc={}, odbc=None, query=None, max_age_hours=None
+    )
     manifest = SnapshotManifest(
         layout=LAYOUT,
         rows=rows,

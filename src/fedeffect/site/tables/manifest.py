@@ -80,7 +80,7 @@ def redated(
         if (is_same := old.content in (UNSET, new.content)) or old.mapping is UNSET:
             return is_same
         mapping = msgspec.json.decode(old.mapping, type=Source)
-        place = {"path": source.path, "postgres": source.postgres, "query": source.query}
+        place = {each: getattr(source, each) for each in ("path", "postgres", "adbc", "odbc", "query")}
         moved = structs.replace(mapping, **place)
         resaved = structs.replace(moved, **{each: getattr(source, each) for each in _FORMAT})
         return version_of(moved) == name or (resaved != moved and version_of(resaved) == name)

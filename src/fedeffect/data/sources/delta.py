@@ -1,0 +1,41 @@
+"""Reads a Delta table. Its latest commit stands for it as its one file, since that decides its rows."""
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from fedeffect.data.sources.source import TableError, Unreadable, optional
+
+LOG = "_delta_log"
+
+
+def latest_commit(folder: Path) -> Path:
+    commits = (folder / LOG).glob("[0-9]" * 20 + ".json")
+    if (latest := max(commits, default=None)) is None:
+        raise Unreadable(f"{folder} is a Delta table whose log has no commit. Copy it whole.")
+    return latest
+
+
+def is_commit(file: Path) -> bool:
+    return file.parent.name == LOG
+
+
+def read_batches(commit: Path, is_wanted: Callable[[str], bool] = bool) -> Iterator[Any]:
+    """The rows as of that commit, without those that were deleted. The first batch has none."""
+    import pyarrow as pa
+
+    library, folder = optional("deltalake", "delta"), commit.parent.parent
+    try:
+        table = library.DeltaTable(folder, version=int(commit.stem))
+        names = [each.name for each in table.schema().fields if is_wanted(each.name)]
+        reader = pa.RecordBatchReader.from_stream(table.scan(columns=names))
+        plain = pa.schema(
+            each.with_type(pa.string()) if each.type == pa.string_view() else each for each in reader.schema
+        )
+        yield pa.RecordBatch.from_pylist([], plain)
+        for batch in reader:
+            yield batch.cast(plain)
+    except Exception as error:
+        raise TableError(
+            f"Cannot read the Delta table {folder}: {type(error).__name__}.", str(error)
+        ) from None
