@@ -18,7 +18,7 @@ from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Among
 from fedeffect.data.sources.source import Source
 from fedeffect.exact import native
-from fedeffect.site.access.policy import open_policy
+from fedeffect.site.access.policy import Resources, open_policy
 from fedeffect.site.tasks.workspaces import Abandoned
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
@@ -281,6 +281,13 @@ def test_a_compilation_keeps_its_store_through_a_refresh(site, monkeypatch):
     assert site.compile(document) == before
     assert site.node.loader.prune([]) and site.stores() == 1
     assert before != site.compile(document) == site.alone(document)
+
+
+def test_the_records_that_an_earlier_release_copied_are_deleted(site):
+    (left := site.node.cohorts.folder / "extracts").mkdir(parents=True)
+    (left / "extract_0").touch()
+    site.node.cohorts.prune([], Resources())
+    assert not left.exists()
 
 
 def test_a_study_that_is_cancelled_midway_spoils_no_later_one(site, monkeypatch):

@@ -121,13 +121,7 @@ ERAS: Mapping[Domain, CdmTable] = {
 }
 PERSON = CdmTable(
     "person",
-    {
-        "person": _PERSON,
-        "sex": Field("gender_concept_id", "id"),
-        "born": Field("year_of_birth", "id"),
-        "race": _extra("race_concept_id"),
-        "ethnicity": _extra("ethnicity_concept_id"),
-    },
+    {"person": _PERSON, "sex": Field("gender_concept_id", "id"), "born": Field("year_of_birth", "id")},
 )
 PERIOD = CdmTable(
     "observation_period",

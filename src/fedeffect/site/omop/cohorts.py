@@ -165,6 +165,7 @@ class Cohorts:
             if not self._compiling:
                 for left in self.folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
                     shutil.rmtree(left)
+            shutil.rmtree(self.folder / "extracts", ignore_errors=True)  # release 0.6.0's copies of records
             versions = self.versions()
             spared = {*pinned, *versions[: 1 + len(self._compiling)]}  # the newest may be about to be pinned
             unpinned = [version for version in reversed(versions) if version not in pinned]
