@@ -133,6 +133,14 @@ def test_a_person_who_is_asked_for_twice_has_the_records_of_each_span(tmp_path, 
     assert sorted(found) == [(at, day) for at, days in enumerate(spans) for day in days]
 
 
+def test_a_few_rows_of_a_page_hold_no_room_for_the_rest(tmp_path):
+    database = cdm.Database().patient(1, (cdm.ULCER, 0), *((cdm.BLEED, day) for day in range(1000)))
+    source, table = Source(path=str(database.write(tmp_path / "cdm"))), EVENTS["condition"]
+    with opened(source, Allowance(), tmp_path / "spill") as (_, stored):
+        [picks] = stored.picks(table, wanted=stored.meanings(table).concept == cdm.ULCER)
+    assert len(picks.days) == 1 and picks.days.base.nbytes < 100
+
+
 def test_names_are_found_in_a_vocabulary_of_many_pages(tmp_path, small_pages):
     database = cdm.Database().patient(1)
     ids = random.Random(0).sample(range(100, 10**9), 500)

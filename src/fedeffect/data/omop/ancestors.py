@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedeffect.data.omop.arrays import Whole, pieces_of, take_ranges
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import WINDOW_BITS, Entries, with_ancestors
-from fedeffect.data.omop.pages import Whole, pieces_of, take_ranges
 from fedeffect.data.omop.store import Store
 from fedeffect.exact.sparse import SparseFlags
 from fedeffect.support import checked, checkpoints

@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.pages import NO_DAY, Places, Whole, is_among, ranges, run_starts
+from fedeffect.data.omop.arrays import Places, Whole, is_among, ranges, run_starts
+from fedeffect.data.omop.pages import NO_DAY
 from fedeffect.data.omop.standard import calendar_of
 from fedeffect.data.omop.tables import KEYLESS, Tables
 from fedeffect.exact import native

@@ -5,7 +5,7 @@ from itertools import repeat
 
 import numpy as np
 
-from fedeffect.data.omop.pages import Places, Whole
+from fedeffect.data.omop.arrays import Places, Whole
 from fedeffect.exact import native
 
 

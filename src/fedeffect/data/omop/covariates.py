@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Histories
+from fedeffect.data.omop.arrays import Places, Whole, run_starts
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
 from fedeffect.data.omop.history import WINDOW_BITS, Entries
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.omop.pages import Places, Whole, run_starts
 from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.exact import native
 from fedeffect.study.omop.design import Design

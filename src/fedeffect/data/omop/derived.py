@@ -19,9 +19,10 @@
 import numpy as np
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.arrays import Whole, added_up, run_starts
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import MOST_CONCEPTS
-from fedeffect.data.omop.pages import NO_DAY, Stretch, Whole, added_up, run_starts
+from fedeffect.data.omop.pages import NO_DAY, Stretch
 from fedeffect.data.omop.standard import Calendar, day_of, maps_to
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError

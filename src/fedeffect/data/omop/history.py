@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop.pages import Whole, ranges
+from fedeffect.data.omop.arrays import Whole, ranges
 from fedeffect.exact import native
 from fedeffect.exact.sparse import SparseFlags, concept_hashes
 from fedeffect.study.omop.events import Cells, Rows

@@ -19,9 +19,8 @@ from msgspec.structs import replace
 from fedeffect.data.omop import cdm, clocks, databases, derived, exports, fields, files, postgres, strays
 from fedeffect.data.omop.engine import engine
 from fedeffect.data.omop.manifest import Allowance
-from fedeffect.data.omop.pages import Page
 from fedeffect.data.omop.sorting import Writer
-from fedeffect.data.omop.store import INDEX, Fault, Index, Store, StoredTable
+from fedeffect.data.omop.store import INDEX, Fault, Index, Page, Store, StoredTable
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources import zone_guesses
 from fedeffect.data.sources.cells import NO_DECIMAL_MARK, decimal_marks

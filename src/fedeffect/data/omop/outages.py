@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.pages import run_starts
+from fedeffect.data.omop.arrays import run_starts
 from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.exact import native
 from fedeffect.exact.maths import log, total

@@ -4,7 +4,7 @@ A page has all the rows of some keys, in the order of the keys. A table's key is
 person. Each column is an array of the narrowest cells that hold it, and every read is checked.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -13,10 +13,11 @@ from typing import Any, NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedeffect.data.omop.arrays import Places, Whole, ranges, take_ranges
+from fedeffect.data.omop.store import Column, Page
 from fedeffect.exact import native
 from fedeffect.support.checked import Checksums
 
@@ -27,37 +28,8 @@ EVER = 2**40
 _ALIGNED = 8
 _ZSTD = pa.ipc.IpcWriteOptions(compression="zstd")
 
-Whole = NDArray[np.int64]
-Places = NDArray[np.int32]
-
-
-class Column(Struct, frozen=True, array_like=True):
-    """A value is its cell, plus `base`, plus `step` times its row. If it `has_blanks`, their cell is 0."""
-
-    at: int
-    width: int
-    """Of a cell, in bytes. For text, which is one message of Arrow's, it is the size of all."""
-    base: int = 0
-    step: int = 0
-    has_blanks: bool = False
-    words: int = 0
-    """If so many words of 8 bytes come before the cells, then the cell chooses one."""
-
 
 _BLANK = Column(0, 0, has_blanks=True)
-
-
-class Page(Struct, frozen=True, array_like=True):
-    part: int | None
-    """The place of the source's part, until pages are merged."""
-    rows: int
-    span: tuple[int, int] | None
-    """Its first and last key. None if its rows have no key."""
-    keys: int
-    columns: dict[str, Column]
-    """With `keys` and their `starts`. One that is all blank is left out."""
-    sums: Checksums
-    at: int = 0
 
 
 class Narrow(NamedTuple):
@@ -251,47 +223,10 @@ class Excerpt(NamedTuple):
             cells = self.codes.view(np.uint8), self.days.view(np.uint8)
             layout = np.array([self.starts[-1], day.base, day.has_blanks], np.int64)
             given = firsts, stops, origins, earliest, latest, *cells, wanted, layout
-            return found[:, : native.kernels.pick_rows(*given, found)]
+            picked = found[:, : native.kernels.pick_rows(*given, found)]
+            return picked if 2 * picked.size > found.size else picked.copy()  # or a few would hold it all
         at, owners = ranges(firsts, lengths), np.repeat(np.arange(len(own)), lengths)
         codes, days = (each[at] if len(each) else np.zeros_like(at) for each in self[4:])
         days = np.where((days == 0) & day.has_blanks, NO_DAY, days.astype(np.int64) + day.base)
         is_kept = wanted[codes] & (days >= earliest[owners]) & (days <= latest[owners])
         return np.array([each[is_kept] for each in (ranges(origins, lengths), owners, codes, days)], np.int32)
-
-
-def take_ranges(cells: NDArray[Any], firsts: Whole, lengths: Whole) -> NDArray[Any]:
-    if not native.kernels:
-        return cells[ranges(firsts, lengths)]
-    taken, width = np.empty(lengths.sum(), cells.dtype), cells.itemsize
-    native.kernels.take_ranges(cells.view(np.uint8), firsts * width, lengths * width, taken.view(np.uint8))
-    return taken
-
-
-def ranges(firsts: NDArray[Any], lengths: NDArray[Any]) -> Whole:
-    """The numbers in those ranges, one after another."""
-    return np.arange(lengths.sum()) + np.repeat(firsts - (lengths.cumsum() - lengths), lengths)
-
-
-def added_up(counted: Iterable[Whole]) -> tuple[Whole, Whole]:
-    """From pairs of values and their counts: each value that was counted, in rising order, and its total."""
-    values, counts = np.concatenate([np.zeros((2, 0), np.int64), *counted], axis=1)
-    each, places = np.unique(values[counts > 0], return_inverse=True)
-    return each, np.bincount(places, counts[counts > 0], len(each)).astype(np.int64)
-
-
-def is_among(ids: Whole, known: Whole) -> NDArray[np.bool_]:
-    """`known` must be in rising order."""
-    return known.take(np.searchsorted(known, ids), mode="clip") == ids if len(known) else ids != ids
-
-
-def run_starts(values: NDArray[Any]) -> Whole:
-    """Where each run of like values starts."""
-    is_first = np.ones(len(values), bool)
-    np.not_equal(values[1:], values[:-1], out=is_first[1:])
-    return np.flatnonzero(is_first)
-
-
-def pieces_of(starts: Whole, size: int) -> Iterator[slice]:
-    """Runs of those ranges that have about so many rows. The last start is the end of all."""
-    edges = [*run_starts((starts[:-1] - starts[0]) // size).tolist(), len(starts) - 1]
-    return map(slice, edges, edges[1:])

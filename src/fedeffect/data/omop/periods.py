@@ -8,9 +8,10 @@ from collections.abc import Iterable
 import numpy as np
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.arrays import added_up
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.outages import LEAST_DAYS
-from fedeffect.data.omop.pages import NO_DAY, added_up
+from fedeffect.data.omop.pages import NO_DAY
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import merged
 

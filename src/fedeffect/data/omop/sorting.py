@@ -15,9 +15,11 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from fedeffect.data.omop import fields, pages
+from fedeffect.data.omop.arrays import Whole, pieces_of, run_starts
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.codings import Codings
-from fedeffect.data.omop.pages import CODE, Narrow, Page, Stretch, Whole
+from fedeffect.data.omop.pages import CODE, Narrow, Stretch
+from fedeffect.data.omop.store import Page
 from fedeffect.support import checkpoints
 
 RUN_ROWS = 1 << 20
@@ -63,7 +65,7 @@ class Writer:
             if (count := count + len(batch)) >= (most_rows or RUN_ROWS):
                 keys = batch[self.table.key or 0]
                 is_cut = self.table.key and not keys.null_count and len(keys)
-                cut = pages.run_starts(keys.to_numpy())[-1] if is_cut else 0
+                cut = run_starts(keys.to_numpy())[-1] if is_cut else 0
                 cut = cut or len(batch)
                 yield from self._run([*waiting[:-1], batch[:cut]])
                 waiting, count = [batch[cut:]], len(batch) - cut
@@ -85,9 +87,9 @@ class Writer:
         order: range | Whole = range(len(keys))
         if (keys[1:] < keys[:-1]).any():
             keys = keys.take(order := _order(keys))
-        starts = np.append(pages.run_starts(keys), len(keys))
+        starts = np.append(run_starts(keys), len(keys))
         size = TEXT_ROWS if self._has_text else -(-len(keys) // max(len(keys) // RUN_ROWS, 1))
-        for piece in pages.pieces_of(starts, size):
+        for piece in pieces_of(starts, size):
             own = starts[piece.start : piece.stop + 1]
             yield self._page(columns, order[own[0] : own[-1]], keys[own[:-1]], own - own[0])
 

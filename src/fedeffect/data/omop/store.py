@@ -17,8 +17,8 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.arrays import Whole
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.omop.pages import Page, Whole
 from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.dictionary.guesses import Guess
@@ -28,6 +28,32 @@ from fedeffect.support import checked
 INDEX = "index"
 RULES = 2
 """Of loading. A release that could make another store of the same source raises it."""
+
+
+class Column(Struct, frozen=True, array_like=True):
+    """A value is its cell, plus `base`, plus `step` times its row. If it `has_blanks`, their cell is 0."""
+
+    at: int
+    width: int
+    """Of a cell, in bytes. For text, which is one message of Arrow's, it is the size of all."""
+    base: int = 0
+    step: int = 0
+    has_blanks: bool = False
+    words: int = 0
+    """If so many words of 8 bytes come before the cells, then the cell chooses one."""
+
+
+class Page(Struct, frozen=True, array_like=True):
+    part: int | None
+    """The place of the source's part, until pages are merged."""
+    rows: int
+    span: tuple[int, int] | None
+    """Its first and last key. None if its rows have no key."""
+    keys: int
+    columns: dict[str, Column]
+    """With `keys` and their `starts`. One that is all blank is left out."""
+    sums: checked.Checksums
+    at: int = 0
 
 
 class StoredTable(Struct, frozen=True):

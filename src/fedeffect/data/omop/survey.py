@@ -7,13 +7,14 @@ import numpy as np
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Histories
+from fedeffect.data.omop.arrays import is_among
 from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.history import WINDOW_BITS
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import Witnesses, find_outages
-from fedeffect.data.omop.pages import NO_DAY, is_among
+from fedeffect.data.omop.pages import NO_DAY
 from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.standard import Calendar, calendar_of, describe_people, prepare, records_of
 from fedeffect.data.omop.tables import Among, Tables

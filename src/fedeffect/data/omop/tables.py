@@ -11,11 +11,12 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import pages
+from fedeffect.data.omop.arrays import Places, Whole, is_among, pieces_of, ranges, run_starts
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
-from fedeffect.data.omop.pages import EVER, Excerpt, Page, Places, Stretch, Whole
-from fedeffect.data.omop.store import Store
+from fedeffect.data.omop.pages import EVER, Excerpt, Stretch
+from fedeffect.data.omop.store import Page, Store
 from fedeffect.support import checkpoints
 
 PICKED_ROWS = 1 << 21  # that are looked at together, if people are asked for many times each
@@ -134,12 +135,10 @@ class Tables:
         firsts = np.arange(len(codes) + 1)
         by_code = np.zeros(max(len(codes), 1 << 16), bool)
         if has_several := codes[-1] < len(codes) - 1:
-            firsts = np.append(pages.run_starts(codes), len(codes))
+            firsts = np.append(run_starts(codes), len(codes))
         by_code[codes[wanted]] = True
         path = self.store.folder / table.name
-        is_focused = (
-            table.is_coded and isinstance(keys, np.ndarray) and pages.is_among(keys, self._focus).all()
-        )
+        is_focused = table.is_coded and isinstance(keys, np.ndarray) and is_among(keys, self._focus).all()
 
         def of_page(page: Page) -> Iterator[Picks]:
             if is_focused:
@@ -150,7 +149,7 @@ class Tables:
             if isinstance(keys, np.ndarray):
                 places, own = _matched(keys, excerpt.keys)
             sizes = np.append(0, np.diff(excerpt.starts)[own].cumsum())
-            for piece in pages.pieces_of(sizes, PICKED_ROWS):
+            for piece in pieces_of(sizes, PICKED_ROWS):
                 at = places[piece]
                 ends = (
                     (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
@@ -164,7 +163,7 @@ class Tables:
             if has_several:
                 own = firsts[picks.meanings]
                 counts = firsts[picks.meanings + 1] - own
-                meanings = pages.ranges(own, counts).astype(np.int32)
+                meanings = ranges(own, counts).astype(np.int32)
                 is_wanted = wanted[meanings]
                 picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
                 picks = picks._replace(meanings=meanings[is_wanted])
@@ -249,7 +248,7 @@ class Tables:
             f"SELECT sought::BIGINT AS id FROM ({query}) ids(sought) WHERE sought NOTNULL"
         )
         found = np.sort(ids["id"])
-        return found[pages.run_starts(found)]
+        return found[run_starts(found)]
 
 
 def _meets(keys: Whole | range | None, page: Page) -> bool:

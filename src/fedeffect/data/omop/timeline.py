@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.accounts import ADJUSTING, Count, readings, set_patients
+from fedeffect.data.omop.arrays import run_starts
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
-from fedeffect.data.omop.pages import EVER, run_starts
+from fedeffect.data.omop.pages import EVER
 from fedeffect.data.omop.standard import calendar_of
 from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.data.omop.vocabulary import Resolved
