@@ -31,7 +31,7 @@ def test_an_example_is_accepted(tmp_path, text):
     home, document = SiteHome(tmp_path), tomllib.loads(text)
     if "source" in document:
         home.settings_file.write_text(text)
-        assert home.source().path or home.source().postgres
+        assert home.source().path or home.source().is_server
     elif text.startswith("# declarations.toml"):
         home.settings_file.write_text('source.path = "extract.csv"')
         (tmp_path / "declarations.toml").write_text(text)

@@ -2,6 +2,7 @@
 
 import datetime
 import errno
+import itertools
 import os
 import shutil
 import subprocess
@@ -13,7 +14,8 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec import UNSET
 
-from fedeffect.data.omop import compiler, fields
+from fedeffect.data.omop import compiler, fields, pages, sorting
+from fedeffect.data.omop.store import Store
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError, Unreadable
 from fedeffect.site.access.policy import OmopRules, Policy, open_policy
 from fedeffect.site.loading import loader
@@ -151,23 +153,28 @@ def test_a_source_that_never_rests_serves_until_its_copy_is_too_old(site, tables
         cohort(site)
 
 
-def test_a_full_disk_during_a_load_leaves_the_old_copy_serving(site, tables, monkeypatch):
-    def full(table, *arguments, typed=fields.typed):
-        if table.name == "measurement":
+@pytest.mark.parametrize(
+    ("holder", "step"), [(fields, "typed"), (pages, "encode"), (sorting.Writer, "in_order"), (Store, "put")]
+)
+def test_a_full_disk_during_a_load_leaves_the_old_copy_serving(site, tables, monkeypatch, holder, step):
+    calls, real = itertools.count(), getattr(holder, step)
+
+    def full(*arguments):
+        if next(calls) >= 8:
             raise OSError(errno.ENOSPC, "No space left on device")
-        return typed(table, *arguments)
+        return real(*arguments)
 
     site.set(max_age_hours=24)
     drop_a_patient(tables)
     with monkeypatch.context() as patched, pytest.raises(OSError, match="No space"):
-        patched.setattr(fields, "typed", full)
+        patched.setattr(holder, step, full)
         site.refresh()
     assert cohort(site.restart()).rows == 100 and len([*site.home.stores_folder.iterdir()]) == 1
 
 
 KILLED = """
 import os, pathlib, sys
-from fedeffect.data.omop import fields
+from fedeffect.data.omop import derived, fields, sorting
 from fedeffect.site import operator
 from fedeffect.site.loading import loader, stores
 {place} = lambda *_: os.kill(os.getpid(), 9)
@@ -179,6 +186,8 @@ operator.refresh(pathlib.Path(sys.argv[1]))
     ("place", "rows"),
     [
         ("fields.typed", 100),
+        ("sorting.Writer.in_order", 100),
+        ("derived._place", 100),
         ("stores.sync_path", 100),
         ("loader.write_manifest", 100),
         ("stores.Stores.prune", 99),
