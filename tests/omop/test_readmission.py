@@ -65,7 +65,7 @@ def with_frequent_patient(folder):
     return folder
 
 
-def test_a_patient_with_many_stays_moves_the_sums_of_histories_as_one_patient(tmp_path):
+def test_a_patient_with_many_stays_moves_the_histories_and_the_score_as_one_patient(tmp_path):
     stays.write_stays(stays.Stays((2500,)), tmp_path / "sites")
     without = cdm.compiled(tmp_path / "sites/hospital_01", tmp_path, STUDY)
     with_her = cdm.compiled(with_frequent_patient(tmp_path / "sites/hospital_01"), tmp_path, STUDY)
@@ -89,7 +89,8 @@ def test_a_patient_with_many_stays_moves_the_sums_of_histories_as_one_patient(tm
             for name, table in (("without", without), ("with", with_her))
         )
         layout = sealed_layout(request)
-        for name in layout.places.keys() & {"cells", "patients", "gradient", BALANCE}:
+        for name in layout.places:
             move = (np.abs(after - before) / layout.noise_steps)[layout.places[name]]
             moves[name] = max(moves.get(name, 0), move.max())
-    assert len(moves) == 4 and max(moves.values()) <= FURTHEST, moves
+    assert max(moves[name] for name in ("cells", "patients", "gradient", BALANCE)) <= FURTHEST, moves
+    assert "table" in moves and max(moves.values()) <= 1.5 * FURTHEST, moves  # she also moves others' weights

@@ -31,6 +31,8 @@ Result = TypeVar("Result")
 BLOCK_ROWS = 4096
 _FEATURES_EACH = 1 << 24
 """Rows times features in one call of a kernel. It takes some milliseconds, which is worth a thread."""
+_MOST_PATIENTS = 3
+"""Usual ones, for whom one with many rows may count in a fit. journal/hospital-stays.md has the trial."""
 _DITHER = np.tile(Stream("dither").integers(256, 1 << 13).astype(np.int16), 32)
 
 
@@ -46,6 +48,8 @@ class Sample:
     workspace: Workspace
     exposure: Floats
     """Each row's share of follow-up at risk, if the sample is to fit hazards, and otherwise empty."""
+    room: Floats | float = 1.0
+    """The share of each row that counts, so that no patient counts for more than `_MOST_PATIENTS`."""
     _kept: dict[Hashable, Any] = field(default_factory=dict, init=False)
 
     @classmethod
@@ -54,24 +58,27 @@ class Sample:
         count = cohort.rows
         codes = np.empty((width, count), np.int16)
         labels = np.empty((len(problem.models), count))
-        worth = np.empty_like(labels)
+        worth, first = np.empty_like(labels), np.empty(count, bool)
+        room: Floats | float = 1.0
 
         def read(start: int, stop: int) -> NDArray[np.int64]:
             rows = cohort.read(start, stop)
             codes[:-1, start:stop], codes[-1, start:stop] = rows.codes, rows.treated
             np.multiply(rows.labels, rows.known, out=labels[:, start:stop])
-            worth[:, start:stop] = rows.known
+            worth[:, start:stop], first[start:stop] = rows.known, rows.first
             return _patients(rows)
 
         patients = np.sum(list(each_block(read, _spans(count, block_rows(width)), cohort.workspace)), axis=0)
         if patients.sum() < count:
-            worth *= FitSample(cohort, tuple(range(len(labels))), count).shares[:, None]
+            patient = np.cumsum(first)
+            room = np.minimum(_MOST_PATIENTS * count / patient[-1] / np.bincount(patient)[patient], 1.0)
+            worth *= np.minimum(FitSample(cohort, tuple(range(len(labels))), count).shares[:, None], room)
         exposure = np.zeros(0)
         for m, model in enumerate(problem.models):
             if model.name == EVENT:
                 exposure = labels[m].copy()
                 labels[m] = labels[OUTCOME]
-        return cls(codes, labels, worth, patients, cohort.workspace, exposure)
+        return cls(codes, labels, worth, patients, cohort.workspace, exposure, room)
 
     @classmethod
     def of_block(cls, rows: ModelRows) -> "Sample":
