@@ -3,7 +3,7 @@
 import pytest
 import tomli_w
 
-from benchmarks.accuracy.designs import measures
+from benchmarks.accuracy.designs import grace, measures
 from benchmarks.accuracy.designs.worlds import WORLDS, drawn
 from fedeffect.client import Client
 from tests.console.browser import browser, console
@@ -21,6 +21,11 @@ def running(name, folders):
 @pytest.fixture(scope="module")
 def clinics(tmp_path_factory):
     yield from running("values", tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def wards(tmp_path_factory):
+    yield from running("grace", tmp_path_factory)
 
 
 def audited(network, document, folder):
@@ -84,3 +89,24 @@ def test_a_measure_is_defined_in_the_console(clinics):
         page.get_by_text("Download the report").wait_for()
         report = download(page, "Download the report").read_text()
         assert "whether there is a record of admission, on days 3 to 90" in report and "had died" in report
+
+
+def test_a_grace_period_of_every_stay_is_estimated_and_audited(wards, tmp_path):
+    network, rows = wards
+    study = grace.study()
+    result = audited(network, study | {"entry": study["entry"] | {"episodes": "all"}}, tmp_path)
+    pooled, error = grace.difference(rows, *grace.cloned(rows, grace.Care()), rows.event)
+    assert result["effect"]["estimate"] == pytest.approx(pooled, abs=2.5 * error)
+
+
+def test_a_grace_period_takes_the_landmarks_place_in_the_console(wards):
+    network, _ = wards
+    study = grace.study() | {"entry": {"event": "admission", "treatment": "heparin", "landmark_days": 2}}
+    with console(network.home) as address, browser() as page:
+        upload(page, address, **{"study.toml": tomli_w.dumps(study).encode()})
+        page.get_by_label("Treated by day").fill("")
+        page.get_by_label("Or: a grace period, to day").fill("2")
+        press(page, "Submit now")
+        page.get_by_text("Download the report").wait_for()
+        report = download(page, "Download the report").read_text()
+        assert "Starting heparin by day 2" in report and "cloning, censoring and weighting" in report

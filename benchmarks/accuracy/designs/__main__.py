@@ -1,7 +1,8 @@
 """python -m benchmarks.accuracy.designs WORLD...: designs beside analyses of the pooled rows.
 
-`bias` is in the reference's standard errors. `error` and `width` are over the reference's: the root mean
-squared error, and the intervals' mean width. Ratios are on the log scale.
+`bias` is in the reference's standard errors, as is `gap`, the standard deviation of the two estimates'
+difference. `error` and `width` are over the reference's: the root mean squared error, and the intervals' mean
+width. Ratios are on the log scale.
 """
 
 from concurrent.futures import ProcessPoolExecutor
@@ -36,6 +37,7 @@ def summary_of(lines):
         "bias": errors.mean() / lines.error.mean(),
         "pooled bias": pooled_errors.mean() / lines.error.mean(),
         "error": np.sqrt((errors**2).mean() / (pooled_errors**2).mean()),
+        "gap": (errors - pooled_errors).std() / lines.error.mean(),
         "width": (lines.high - lines.low).mean() / (3.92 * lines.error.mean()),
     }
     return pd.Series(figures)

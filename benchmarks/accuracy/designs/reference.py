@@ -84,11 +84,31 @@ def cox(treated, times, events, weights, clusters):
     return slope, _clustered(residuals, clusters) / information
 
 
-def true_log_hazard_ratio(control_risks, treated_risks):
-    """From each arm's cumulative risks over time, which begin with 0, had nobody been censored."""
+def true_log_hazard_ratio(control_risks, treated_risks, ended=None):
+    """From each arm's cumulative risks over time, which begin with 0, had nobody been censored.
+
+    With a competing event, `ended` has the same for either.
+    """
     risks = np.array([control_risks, treated_risks])
-    struck, at_risk, slope = np.diff(risks), 1 - risks[:, :-1], 0.0
+    struck, at_risk, slope = np.diff(risks), 1 - (risks if ended is None else ended)[:, :-1], 0.0
     for _ in range(8):
         share = np.exp(slope) * at_risk[1] / (at_risk[0] + np.exp(slope) * at_risk[1])
         slope += (struck[1].sum() - struck.sum(0) @ share) / (struck.sum(0) @ (share * (1 - share)))
     return slope
+
+
+def incidence(times, endings, weights):
+    """Aalen and Johansen's risk of ending 1, against ending 2, and each row's influence on it.
+
+    `weights` are (days, rows).
+    """
+    days = np.arange(len(weights))[:, None]
+    at_risk = weights * (times >= days)
+    ended = np.array([at_risk * (times == days) * (endings == each) for each in (1, 2)])
+    hazards = ended.sum(2) / at_risk.sum(1)
+    staying = 1 - hazards.sum(0)
+    before = np.cumprod(staying) / staying
+    risks = np.cumsum(before * hazards[0])
+    later = (risks[-1] - risks) / staying
+    slopes = np.array([before - later, -later]) / at_risk.sum(1)
+    return risks[-1], (slopes[..., None] * (ended - at_risk * hazards[..., None])).sum((0, 1))

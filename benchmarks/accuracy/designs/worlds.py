@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pandas as pd
 
-from benchmarks.accuracy.designs import matching, measures
+from benchmarks.accuracy.designs import grace, matching, measures
 from benchmarks.accuracy.omop.worlds import compiled
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
@@ -44,6 +44,7 @@ WORLDS["pairs-omop"] = WORLDS["values"]._replace(
         matching.values, covariates=[*measures.ADJUSTED, "earlier"], truth=measures.ON_VALUE, ratio=1
     ),
 )
+WORLDS |= {name: grace.world(WORLDS["values"], care) for name, care in grace.CARE.items()}
 
 
 def drawn(world: World, seed: int, folder: Path):

@@ -1,15 +1,22 @@
 """The shared models that a design needs beyond those of the treatment and the outcome."""
 
+from typing import ClassVar
+
 import numpy as np
 
 from fedeffect.designs.parts import part_of
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Codes, Encoding
-from fedeffect.messages.learner.problem import Model
+from fedeffect.messages.learner.problem import Covariate, Model
 from fedeffect.study.model import Question
 
 
 class Models:
+    features: ClassVar[int | None] = None
+    """The Fourier features to balance, unless the study says. None lets the learner choose."""
+    covariates: tuple[Covariate, ...] = ()
+    """Those that all models read beyond the study's own. The design's `View` has their codes."""
+
     def __init__(self, question: Question, encoding: Encoding) -> None:
         self.models: list[Model] = []
 

@@ -6,8 +6,9 @@ from typing import Protocol, TypeVar
 
 from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.model_rows import ModelRows
-from fedeffect.cohort.rows import Cohort
+from fedeffect.cohort.rows import Cohort, Places
 from fedeffect.designs.parts import part_of
+from fedeffect.designs.rows import View
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.random import Keys
@@ -18,7 +19,7 @@ from fedeffect.study.model import Question
 
 T = TypeVar("T")
 
-Fitting = Callable[[Message], tuple[Cohort, SiteFit]]
+Fitting = Callable[[Message], tuple["SiteRows", SiteFit]]
 """Gives the cohort as a request's set of models reads it, and those models' fit at the site."""
 
 
@@ -27,6 +28,12 @@ Weighting = Callable[[int, int, Fitted], Fitted]
 
 
 class SiteRows(Cohort, Protocol):
+    @property
+    def view(self) -> View | None:
+        """The design's own table of them."""
+
+    def table_rows(self, start: int, stop: int) -> Places: ...
+
     def keys(self, start: int, stop: int) -> Keys:
         """The hashes of the rows' patients, which rise."""
 
@@ -55,8 +62,9 @@ class Reweighted:
 
 
 class Score:
-    def __init__(self, cohort: SiteRows, fitting: Fitting) -> None:
-        self.cohort, self.fitting = cohort, fitting
+    def __init__(self, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> None:
+        """`learning` is as `fitting`, for the rows from which the models were learned."""
+        self.cohort, self.fitting, self.learning = cohort, fitting, learning
 
     def census_parts(self, request: Message) -> dict[str, Floats]:
         """Its own, among those of `Sums.census_parts`."""
@@ -68,7 +76,11 @@ class Score:
         raise ValueError("This design has no second Census.")
 
     def weighting(self, request: Message) -> Weighting | None:
-        """What replaces the balanced inverse probability weights, under every set of models."""
+        """What replaces the balanced inverse probability weights."""
+        return None
+
+    def subgroups_weighting(self, request: Message) -> Weighting | None:
+        """The same under a set of the subgroups' models, if it differs."""
         return None
 
     def rescoring(self, request: Message) -> Rescoring | None:
@@ -80,5 +92,5 @@ class Score:
         return {}
 
 
-def score_of(question: Question, cohort: SiteRows, fitting: Fitting) -> Score:
-    return part_of(question.design.folder, Score)(cohort, fitting)
+def score_of(question: Question, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> Score:
+    return part_of(question.design.folder, Score)(cohort, fitting, learning)

@@ -18,6 +18,8 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Whether its weights can be tilted to give the effect in other populations too."""
     selects_by_covariates: ClassVar[bool] = False
     """Whether the covariates decide who counts, so that a hospital must allow them in the role "cohort"."""
+    remedy: ClassVar[str] = ""
+    """For poor overlap, if it is not another estimand."""
 
     @property
     def title(self) -> str:

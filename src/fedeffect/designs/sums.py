@@ -16,6 +16,8 @@ class Sums:
     """What its own parts of a Census tell of a patient, by the fields of `disclosure.cost.Cost`."""
     displaced: ClassVar[float] = 0.0
     """How many other patients a usual one brings into the Score round's sums, or pushes out of them."""
+    copies: ClassVar[int] = 1
+    """In how many arms of those sums one of her rows may count."""
 
     def census_parts(self, request: Message) -> tuple[Part, ...]:
         return odds_parts(request)

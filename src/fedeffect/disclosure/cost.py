@@ -110,9 +110,10 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
 
 
 def _with_displaced(question: Question, cost: Cost) -> Cost:
-    """Her presence and her covariates also show in the sums of the patients whom she displaces."""
-    theirs = sums_of(question).displaced * cost.member
-    return cost + Cost(member=theirs, covariate=theirs)
+    """She also shows in the sums of those whom she displaces, or of her copies."""
+    sums = sums_of(question)
+    theirs = sums.displaced * cost.member
+    return cost * sums.copies + Cost(member=theirs, covariate=theirs)
 
 
 def _of_further_models(question: Question) -> Cost:

@@ -48,7 +48,7 @@ class Fitted:
     """(n,): what the weak terms and the balancing added to each weight, signed by its arm. Times a further
     outcome's residual, it is that outcome's `evidence`."""
     kept: NDArray[np.bool_] | None = None
-    """(n,): the rows that have a counterpart, if a design leaves out the others."""
+    """(n,): the rows that are counted as patients, if not all are. The others may still have weights."""
 
     @property
     def described(self) -> Floats:

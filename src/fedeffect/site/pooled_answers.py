@@ -2,8 +2,10 @@
 
 import dataclasses
 import math
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,9 +18,11 @@ from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.cohort.flat.untimed import concurrent_events
-from fedeffect.cohort.model_rows import Cohort, ModelRows
+from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
+from fedeffect.cohort.rows import Places
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.workspace import Workspace
+from fedeffect.designs.rows import Use, View, rows_of
 from fedeffect.designs.score import Reweighted, Score, Weighting, score_of
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.disclosure.draft import Draft
@@ -67,9 +71,20 @@ from fedeffect.study.table import BLOCK_ROWS, Table
 
 
 @dataclass(frozen=True)
+class _WithCodes(Derived):
+    view: View
+    table_rows: Callable[[int, int], Places]
+
+    def read(self, start: int, stop: int) -> ModelRows:
+        rows, codes = self.cohort.read(start, stop), self.view.codes(self.table_rows(start, stop))
+        return dataclasses.replace(rows, codes=np.vstack([rows.codes, codes]))
+
+
+@dataclass(frozen=True)
 class _Rows(WithOtherOutcomes):
     """The cohort, whose models also read the scores of the patients' histories if the request has any."""
 
+    view: View | None
     source: CohortHistory | None
     shared: Cohort
     learned_from: Cohort
@@ -87,6 +102,9 @@ class _Rows(WithOtherOutcomes):
     def as_shared(self, start: int, stop: int) -> ModelRows:
         return self.shared.read(start, stop)
 
+    def table_rows(self, start: int, stop: int) -> Places:
+        return self.encoded.table_rows(start, stop)
+
     def keys(self, start: int, stop: int) -> Keys:
         rows = self.encoded.table_rows(start, stop)
         pieces = np.split(rows, np.flatnonzero(np.diff(rows // BLOCK_ROWS)) + 1)
@@ -103,41 +121,25 @@ def answer(
 ) -> Draft:
     header = header_of(request)
     assert header.encoding is not None
-    for_models = replace(header, question=modelled(header.question))
-    with encoded_cohort(for_models, table, limits, workspace) as encoded:
-        source = None
-        if compiled is not None:
-            has_repeats = not first_rows(table.keys(0, table.rows)).all()
-            source = CohortHistory(
-                encoded, compiled.history, encoded.table_rows, _name(request, encoded), has_repeats
-            )
-        model = SparseModel.of(request)
-        as_shared: Cohort = encoded
-        learned_from = as_shared
-        if model and source:
-            learned_from = as_shared = scored = Scored.of(model, source)
-            if site not in header.fitted_by:
-                problem = problem_of(for_models.question, header.encoding, header.question.whom)
-                learned_from = with_own_steps(scored, model, source, problem)
-        cohort = _Rows(
-            encoded,
-            header.question,
-            header.encoding,
-            table,
-            source,
-            as_shared,
-            learned_from,
-            header.indicators,
-            compiled=compiled,
-        )
+    with ExitStack() as stack:
+
+        @cache
+        def rows_to(use: Use) -> _Rows:
+            return stack.enter_context(_opened(request, site, table, compiled, use, limits, workspace))
+
         if header.step == "learn":
-            return _learn(request, site, cohort, limits)
-        design = score_of(header.question, cohort, partial(_under, cohort=cohort))
+            return _learn(request, site, rows_to("count" if header.fits_others else "learn"), limits)
+        is_scored = header.step == "score" or (header.totals and header.totals.is_rehearsal)
+        cohort = rows_to("score" if is_scored else "count")
+        encoded = cohort.encoded
+        design = score_of(
+            header.question, cohort, partial(_under, cohort=cohort), lambda its: _under(its, rows_to("learn"))
+        )
         if header.bridging:
             lacks = _lacks(header.question, cohort)
             return Draft(Message(), sums=design.subgroups_vector(request, encoded.census.patients, lacks))
-        if header.step == "score" or (header.totals and header.totals.is_rehearsal):
-            return _score(request, design, cohort, limits)
+        if is_scored:
+            return _score(request, design, cohort, table, limits)
         further = {"beyond": beyond_counts(header.question, header.encoding, table, workspace)}
         further |= design.census_parts(request)
         course = None
@@ -152,6 +154,51 @@ def answer(
         kind = header.question.outcome_type
         sums = census_sums(pooled.sums_layout(request), header.encoding, kind, cohort, further, course)
         return Draft(Message(), sums=sums, further_noise=_for_sharing(header))
+
+
+@contextmanager
+def _opened(
+    request: Message,
+    site: str,
+    table: Table,
+    compiled: CohortTable | None,
+    use: Use,
+    limits: Limits,
+    workspace: Workspace,
+) -> Iterator[_Rows]:
+    header = header_of(request)
+    assert header.encoding is not None
+    for_models = replace(header, question=modelled(header.question))
+    view = None if compiled is None else rows_of(header.question).view(compiled, use)
+    if view:
+        compiled, table = view, WithBlanks(view, header.question)
+    with encoded_cohort(for_models, table, limits, workspace, use if view else "") as encoded:
+        as_shared: Cohort = _WithCodes(encoded, view, encoded.table_rows) if view else encoded
+        source = None
+        if compiled is not None:
+            has_repeats = not first_rows(table.keys(0, table.rows)).all()
+            source = CohortHistory(
+                as_shared, compiled.history, encoded.table_rows, _name(request, encoded), has_repeats
+            )
+        model = SparseModel.of(request)
+        learned_from = as_shared
+        if model and source:
+            learned_from = as_shared = scored = Scored.of(model, source)
+            if site not in header.fitted_by:
+                problem = problem_of(for_models.question, header.encoding, header.question.whom)
+                learned_from = with_own_steps(scored, model, source, problem)
+        yield _Rows(
+            encoded,
+            header.question,
+            header.encoding,
+            table,
+            view,
+            source,
+            as_shared,
+            learned_from,
+            header.indicators,
+            compiled=compiled,
+        )
 
 
 def _for_sharing(header: Header) -> float:
@@ -192,15 +239,15 @@ def _learn(request: Message, site: str, cohort: _Rows, limits: Limits) -> Draft:
     return Draft(Message({}, arrays), spoken.cells, spoken.parts, summed.sums, further_noise)
 
 
-def _score(request: Message, design: Score, cohort: _Rows, limits: Limits) -> Draft:
+def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits: Limits) -> Draft:
     """The array "own" is still exact. `disclosure.own_part` gives it its floor and noise."""
     asked = pooled.PooledScore.read(request)
     request, *given_subgroups = subgroup_models.separated(request)
     question = asked.question
     encoded = cohort.encoded
     census = encoded.census
-    if encoded.question.cohort != question.cohort:  # rows and attrition are those of the main outcome
-        census = CohortMembership(question, cohort.table).census()
+    if encoded.question.cohort != question.cohort or cohort.view:  # attrition is that of the main outcome
+        census = CohortMembership(question, table).census()
     weighting = design.weighting(request)
     models = _reweighted(_site_models(request, cohort), weighting)
     if question.trim or asked.plan.has_unmatched:
@@ -213,7 +260,8 @@ def _score(request: Message, design: Score, cohort: _Rows, limits: Limits) -> Dr
         census = replace(census, rows=rows, patients=patients, about=f"{census.about} {rule}")
     arrays = layout.zeros(pooled.score_shapes(asked.message))
     if "single" in arrays:
-        further_rows = sum(encoded.census.rows) - encoded.census.eligible_patients
+        whole = census if cohort.view else encoded.census
+        further_rows = sum(whole.rows) - whole.eligible_patients
         arrays["single"][:] = not is_enough(further_rows, limits, "further rows", encoded.census.about)
     arrays["rows"][:], arrays["arms"][:] = stated_rows(
         census.rows, census.patients, census.about, limits, asked.plan.most_controls
@@ -231,13 +279,13 @@ def _score(request: Message, design: Score, cohort: _Rows, limits: Limits) -> Dr
     own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
 
     rescoring = design.rescoring(request)
-    cut = cut_counts(question, asked.encoding, cohort.table, cohort.workspace)
+    cut = cut_counts(question, asked.encoding, table, cohort.workspace)
     losses = Losses(
         census.attrition_for_total(limits)[:-1],
-        excluded_rows(question, cohort.table, limits),
+        excluded_rows(question, table, limits),
         cut,
         np.flatnonzero(arrays["odd"]).tolist(),
-        concurrent=concurrent_events(question, cohort.table, cohort.workspace),
+        concurrent=concurrent_events(question, table, cohort.workspace),
         unknown_traits=_unknown_traits(asked, cohort, arrays["lacks"].tolist()),
         lacks_subgroup=arrays["lacks"][: len(question.subgroups)].tolist(),
     )
@@ -287,6 +335,7 @@ def _reweighted(models: SiteFit, weighting: Weighting | None) -> SiteFit:
 def _subgroup_models(request: Message, design: Score, weighting: Weighting | None) -> SubgroupModels | None:
     """None if the design cannot score the cohort once the subgroups are known."""
     cohort, models = design.fitting(request)
+    weighting = design.subgroups_weighting(request) or weighting
     try:
         return SubgroupModels(cohort, _reweighted(models, weighting), design.rescoring(request))
     except NotEstimable:

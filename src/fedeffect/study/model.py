@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field, structs
 
+from fedeffect.designs.grace.section import Grace
 from fedeffect.designs.matching.section import Matching
 from fedeffect.designs.proxies.section import Proxies
 from fedeffect.designs.section import Section
@@ -147,7 +148,8 @@ class Question(_Section, frozen=True, kw_only=True):
     @property
     def designs(self) -> list[Section]:
         """Those that it names. A checked study has at most one."""
-        return [each for each in (self.proxies, self.matching) if each]
+        grace = Grace(days=self.entry.grace_days) if self.entry and self.entry.grace_days else None
+        return [each for each in (self.proxies, self.matching, grace) if each]
 
     @property
     def design(self) -> Section:

@@ -22,7 +22,7 @@ from fedeffect.cohort.flat.selection import Census
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.profile.sample import CHECKED_PATIENTS, PatientSample
 from fedeffect.cohort.rows import Block
-from fedeffect.cohort.store import Pieces
+from fedeffect.cohort.store import Pieces, WorkStore
 from fedeffect.cohort.vetting.columns import vet
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.designs.models import models_of
@@ -57,6 +57,7 @@ class EncodedCohort:
         workspace: Workspace,
         packer: Packer | None,
         limits: Limits,
+        view: str,
     ) -> None:
         """`packer` is the one that has just stored the leading chunks, if any has."""
         self.checkpoint, self._design_models = workspace.checkpoint, models_of(question, encoding)
@@ -66,7 +67,7 @@ class EncodedCohort:
         self.filled, self.miscoded = note.encoder.filled, note.encoder.miscoded
         self.one_sided = note.encoder.one_sided
         self.outcome, self._table = encoding.outcome, table
-        self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments))
+        self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments)) + view
         """Names all that the site has changed in the network's encoding."""
         self.models = problem_of(question, encoding, question.whom).models
         self.question, self.limits = question, limits
@@ -194,9 +195,12 @@ class EncodedCohort:
 
 @contextmanager
 def encoded_cohort(
-    header: Header, table: Table, limits: Limits, workspace: Workspace
+    header: Header, table: Table, limits: Limits, workspace: Workspace, view: str = ""
 ) -> Iterator[EncodedCohort]:
-    """Raises NotEstimable for a site with too few patients, or with a column that cannot be used."""
+    """Raises NotEstimable for a site with too few patients, or with a column that cannot be used.
+
+    `view` names the table, if it is not the one that the workspace is for.
+    """
     question, encoding = header.question, header.encoding
     assert encoding is not None
     vetted = vet(header, table, limits, workspace.store)
@@ -209,15 +213,16 @@ def encoded_cohort(
         (census := members.census()).check(limits)
         unforeseen.check_outcomes(question, encoding, census, limits)
         sample = PatientSample.of(question, table, CHECKED_PATIENTS)
-        encoder = Encoder.of(question, encoding, sample, vetted, limits, workspace)
+        own = replace(workspace, store=WorkStore()) if view else workspace
+        encoder = Encoder.of(question, encoding, sample, vetted, limits, own)
         columns = CovariateCodes(coders(encoder), table, workspace)
         packer = Packer(question, encoder, members, sum(census.rows), columns, table, workspace)
         note = msgspec.msgpack.encode(_Note(census, encoder, packer.stops()))
         return spill.pieces(packer.leading(workspace), note)
 
     key = msgspec.msgpack.encode([_FORMAT, question, faults, encoding, repr(limits), table.rows])
-    path = workspace.file("cohort", key, pieces)
+    path = workspace.file("cohort", key + view.encode(), pieces)
     with closing(
-        EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer, limits)
+        EncodedCohort(question, encoding, spill.Spill(path), table, workspace, packer, limits, view)
     ) as cohort:
         yield cohort

@@ -350,7 +350,8 @@ def own_reading(request: PooledScore, site: str, summary: Message) -> Reading | 
     plan = request.own_plan(summary)
     if plan is None:
         return None
-    return Reading(Pooled(plan, [request.own_total(site, summary, plan)]), request.encoding, 0.0)
+    totals = Pooled(plan, [request.own_total(site, summary, plan)])
+    return Reading(totals, request.encoding, 0.0, remedy=request.question.design.remedy)
 
 
 def is_impossible(effect: Contrast) -> bool:

@@ -86,6 +86,8 @@ def balance(reading: Reading, table: TableOne | None) -> Diagnostic:
 
 def _remedy(reading: Reading, *, treated_have_controls: bool = False) -> str:
     estimand = reading.totals.plan.headline.whom.estimand
+    if reading.remedy:
+        return reading.remedy
     if estimand == "overlap":
         return "The estimate is for the few who could have had either."
     either = 'set `estimand = "overlap"` or `trim` for those who could have had either.'

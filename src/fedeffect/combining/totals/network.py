@@ -271,6 +271,7 @@ class Network:
             Pooled(self.plan, batches, repeats),
             self.request.encoding,
             unlearned=unlearned_shares(self.request),
+            remedy=self.request.question.design.remedy,
         )
 
     def _allowing(self, left_out: Sequence[str], *, for_everyone: bool = True) -> Reading:

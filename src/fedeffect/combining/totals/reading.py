@@ -43,6 +43,7 @@ class Reading:
     model_bias: float | None = None
     """For a site's own sums, which have no evidence of it: the network's, in standardised units."""
     unlearned: dict[int, float] = field(default_factory=dict)  # as `unlearned_shares` gives them
+    remedy: str = ""  # the design's, for poor overlap
 
     def contrast(self, measure: Measure) -> Contrast | None:
         found = self.while_followed(measure)

@@ -19,7 +19,7 @@ class Field(Struct, frozen=True):
     hint: str = ""
     is_required: bool = False
     unless: str = ""
-    """A table whose entries take this field's place, so that it is then not required."""
+    """A key whose value or entries take this field's place, so that it is then not required."""
     adds_to_main: bool = False
     """In a variant, its names come on top of those in the main study's field of the same key."""
     is_formula: bool = False

@@ -61,7 +61,14 @@ _ARMS = {
     "entry": (
         _sets("entry.event", "Entry event", "Its start is day 0.", is_required=True),
         _sets("entry.treatment", "Treatment", is_required=True),
-        Field("entry.landmark_days", "Treated by day", "Time at risk starts after it.", is_required=True),
+        Field(
+            "entry.landmark_days",
+            "Treated by day",
+            "Time at risk starts after it.",
+            is_required=True,
+            unless="entry.grace_days",
+        ),
+        Field("entry.grace_days", "Or: a grace period, to day", "Everyone is then at risk from day 0."),
         Field(
             "entry.episodes",
             "Entry events that count",

@@ -177,7 +177,10 @@ class _Reader:
         if field.kind == "table":
             self._read_table(field, document)
         elif not text.strip():
-            is_replaced = field.unless and (entries(field.unless, self._texts) or field.unless in document)
+            other = field.unless
+            is_replaced = other and (
+                entries(other, self._texts) or self._texts.get(other, "").strip() or _at(document, other)
+            )
             if field.is_required and not is_replaced and self._is_whole and _at(document, field.key) is None:
                 raise ValueError("Search for it, and choose one." if field.has_search else "This is needed.")
         elif field.kind == "switch":

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import accounts, cdm, opening, records, vocabulary
 from fedeffect.data.omop.atlas_cohorts import find_atlas_cohorts
+from fedeffect.data.omop.choices import find_choices
 from fedeffect.data.omop.covariates import read_covariates
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
@@ -60,9 +61,10 @@ def compile_cohort(
         doubts = tuple(accounts.weigh(engine, tables, design, resolved, counts, struck, source.accept))
         for used in ("starts", "persons", "deaths", "periods", "observed", "doubts", "firsts"):
             engine.run(f"DROP TABLE {used}")
+        choices = find_choices(engine, design, keys, dense)
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())
-        unmapped = read_covariates(engine, tables, design, access, len(keys), folder)
+        unmapped = read_covariates(engine, tables, design, access, len(keys) + choices, folder)
         sparse = _write_sparse(engine, design, folder / "sparse")
         vocabulary_version, release = vocabulary.versions(engine, tables)
         recorded = records.set_people(engine, tables, design, resolved)

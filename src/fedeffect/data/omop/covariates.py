@@ -34,13 +34,15 @@ _MEASURED = pa.schema(
 def read_covariates(
     engine: Engine, tables: Tables, design: Design, access: Access, rows: int, folder: Path
 ) -> dict[Domain, tuple[int, int]]:
-    """A window keeps to the observation period of day 0.
+    """A window keeps to the observation period of day 0, and for a choice to the days before it.
 
     It gives, for each domain, the patients who have any record in a window, after their shares of concept 0.
     One who has several rows counts by the first.
     """
-    people, row, day0, observed_from = engine.arrays(
-        "SELECT person, row, day0, observed_from FROM cohort ORDER BY person, row"
+    people, row, day0, observed_from, known_on = engine.arrays(
+        """SELECT person, row, day0, observed_from, 0 AS day FROM cohort
+        UNION ALL SELECT person, choice, day0, observed_from, day FROM cohort JOIN choices USING (row)
+        ORDER BY person, row"""
     ).values()
     [barred], [arms] = (engine.arrays(f"SELECT concept FROM {name}").values() for name in ("barred", "arms"))
     histories, unmapped = Histories(engine, tables.store, rows), {}
@@ -52,7 +54,8 @@ def read_covariates(
         concepts, [places] = tables.meanings(table).concept, tables.store.arrays(f"{table.name}.places")
         places = np.select([concepts == 0, np.isin(concepts, arms)], [_UNMAPPED, -1], places).astype(np.int32)
         counts = np.zeros((2, len(people)), np.int64)
-        days = day0 + np.maximum(observed_from, first), day0 + last
+        known = np.maximum(known_on - 1, design.last_baseline_day(domain)).clip(max=last)
+        days = day0 + np.maximum(observed_from, first), day0 + known
         for picks in tables.picks(table, people, ~np.isin(concepts, barred), days):
             own, kept, entries = _in_windows(picks, places, bits.astype(np.uint8), day0[picks.places] + first)
             counts[:, picks.places] += own[:2]

@@ -65,7 +65,7 @@ def find_patients(
     found[columns.IN_PERIOD] = (first <= found["day0"]) & (found["day0"] <= last)
     if design.index.study_period:
         found[columns.STUDY_DAY] = found["day0"] - first
-    is_stay = found[columns.STAYED] if design.from_discharge else found.pop(columns.STAYED)
+    is_stay = found[columns.STAYED] if columns.STAYED in design.rules else found.pop(columns.STAYED)
     rows = np.flatnonzero(
         found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD] & is_stay
     )
@@ -230,16 +230,17 @@ def _followed(engine: Engine, design: Design) -> _Found:
             coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
             CASE WHEN $is_from_discharge THEN least(coalesce(discharged, day0), death) - day0 ELSE 0
             END AS origin,
-            origin > $landmark OR NOT $is_from_discharge AS {columns.STAYED},
+            origin > $landmark OR {columns.STAYED not in design.rules} AS {columns.STAYED},
             CASE WHEN {columns.OBSERVED}
                 THEN least(day0 + origin + $horizon, last_day, death, stopped, censored) - day0 ELSE 0
             END AS at_risk,
             {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + at_risk AS {columns.DIED},
-            greatest(at_risk - origin, ({columns.DIED} AND $is_from_discharge)::INT) AS {columns.DAYS_AT_RISK}
+            greatest(at_risk - origin, ({columns.DIED} AND $deaths_count)::INT) AS {columns.DAYS_AT_RISK}
         FROM aged LEFT JOIN (SELECT person, day AS death FROM deaths) USING (person)
             LEFT JOIN spans USING (person, day0) LEFT JOIN ends USING (person)
             LEFT JOIN censorings USING (person, day0) LEFT JOIN discharges USING (person, day0)""",
         is_from_discharge=design.from_discharge,
+        deaths_count=design.from_discharge or bool(design.grace),
         landmark=design.landmark,
         sexes=list(cdm.SEX_CONCEPTS),
         prior=design.index.prior_observation_days,

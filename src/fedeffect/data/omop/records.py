@@ -24,6 +24,7 @@ _BATCH_ROWS = 1 << 18
 _TAKES = ("any", "count", "latest", "days")
 _LATEST = "max((day, value))[2]"
 """Of several values on the last day, the largest, so that the order of rows never matters."""
+NAMED = "SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin FROM cohort_matches"
 
 _Struck = tuple[int, Domain | None]
 
@@ -38,26 +39,18 @@ class Entries(NamedTuple):
 def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     """Every set's flag, every outcome, every lookback, and the latest value of every measurement."""
     names = list(design.concepts)
-    engine.run(
-        """CREATE TEMP TABLE named AS
-        SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin
-        FROM cohort_matches"""
-    )
+    engine.run(f"CREATE TEMP TABLE named AS {NAMED}")
     yield from _entries(
         engine,
         "SELECT DISTINCT place AS id, 0 AS unit, row, 1 AS value FROM named WHERE day < 0",
         lambda place, _: design.flag(names[place]),
     )
     engine.put("outcomes", {"place": [names.index(name) for name in design.outcomes]})
-    is_prior = f"day <= {design.landmark:d}"
-    washout = design.index.outcome_washout_days
-    counts = "true" if washout is UNSET else f"day > {design.landmark - washout:d}"
-    counts = f"({counts} AND ({is_prior} OR day > origin)) OR domain IS NULL"  # which is a death
     yield from _entries(
         engine,
         f"""SELECT place AS id, 0 AS unit, row,
-            min(CASE WHEN {is_prior} THEN {PRIOR} ELSE greatest(day - origin, 1) END) AS value
-        FROM named JOIN outcomes USING (place) WHERE {counts} GROUP BY place, row""",
+            min(CASE WHEN is_prior THEN {PRIOR} ELSE greatest(day - origin, 1) END) AS value
+        FROM ({outcome_records(design, "named")}) JOIN outcomes USING (place) GROUP BY place, row""",
         lambda place, _: names[place],
     )
     yield from _lookbacks(engine, design)
@@ -72,6 +65,22 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
         GROUP BY concept, unit, row""",
         columns.measurement,
     )
+
+
+def outcome_records(design: Design, named: str) -> str:
+    """A query of those among the `NAMED` that count as an outcome, each with whether it `is_prior`.
+
+    With a grace period, those of day 0 count too, unless they are the entry event, or a visit that led to it.
+    """
+    eve, washout = -1 if design.grace else design.landmark, design.index.outcome_washout_days
+    counts = "true" if washout is UNSET else f"day > {eve - washout:d}"
+    if design.grace:
+        named += f""" own ANTI JOIN (FROM {named} WHERE day = 0 AND {in_sets(design, design.arms[:1])}) entry
+            ON own.row = entry.row AND own.day = 0 AND own.domain = entry.domain
+                AND (own.concept = entry.concept OR own.domain = {DOMAINS.index("visit")})"""
+    return f"""SELECT *, day <= {eve:d} AS is_prior FROM {named}
+        WHERE ({counts} AND (is_prior OR day > origin OR {not design.from_discharge}))
+            OR domain IS NULL"""  # which is a death
 
 
 def set_people(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> dict[str, _Struck]:

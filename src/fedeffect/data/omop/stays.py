@@ -32,7 +32,7 @@ def stay_sets(design: Design, resolved: Resolved) -> list[str]:
             or {*resolved.members[name].tolist()} & {*resolved.members[event].tolist()}
         )
     ]
-    return [event, *alike] if alike or design.from_discharge else []
+    return [event, *alike] if alike or design.from_discharge or (design.grace and is_visit) else []
 
 
 def find_discharges(engine: Engine, design: Design, resolved: Resolved) -> None:

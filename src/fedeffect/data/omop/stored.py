@@ -15,7 +15,7 @@ from fedeffect.data.omop.manifest import ENTRY, FORMAT, PRIOR, CohortManifest
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.events import Events
+from fedeffect.study.omop.events import Choices, Events
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold
 from fedeffect.support import checked
 from fedeffect.support.caching import cached_property
@@ -102,16 +102,25 @@ class StoredCohort:
     def at_risk(self, start: int, stop: int) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
         return self._dense(columns.DAYS_AT_RISK, start, stop), self._dense(columns.DIED, start, stop) == 1
 
+    def choices(self) -> Choices:
+        last, discharged, ending, started = (
+            self._dense(name, 0, self.rows).astype(np.int8) for name in (*columns.CHOICES, columns.TREATED)
+        )
+        return Choices(last, discharged, ending, started == 1)
+
+    def at_choices(self, measurement: str, start: int, stop: int) -> NDArray[np.float64]:
+        return self._sparse(measurement, self.rows + start, self.rows + stop, np.nan)
+
     def measurements(self) -> dict[str, int]:
         return self._measured
 
     @cached_property
     def _measured(self) -> dict[str, int]:
         spans = {column: span for column, span in self.manifest.sparse.items() if columns.measured(column)}
-        if self._patients is None:
+        if self._patients is None and not self.manifest.design.grace:
             return {column: stop - start for column, (start, stop) in spans.items()}
         rows = ((column, self._read("sparse", ENTRY, *span)["row"]) for column, span in spans.items())
-        return {column: len(self.patients_of(each)) for column, each in rows}
+        return {column: len(self.patients_of(each[each < self.rows])) for column, each in rows}
 
     def patients_of(self, rows: NDArray[np.integer]) -> NDArray[np.integer]:
         """A number for each patient who has one of these rows."""

@@ -232,7 +232,7 @@ class SharedModels:
         """How many Fourier features the weights balance."""
         if not len(self.leading):
             return 0
-        return self.problem.features or fourier.USUAL_FEATURES
+        return fourier.USUAL_FEATURES if self.problem.features is None else self.problem.features
 
     @cached_property
     def _balanced(self) -> fourier.Sines:

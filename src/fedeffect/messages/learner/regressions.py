@@ -65,7 +65,8 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
         models += [Model(EVENT, "log", by_arm=True)]
     elif encoding.outcome.unknown:
         models += [Model("observed", "logistic", by_arm=True)]
-    models += models_of(question, encoding).models
+    design = models_of(question, encoding)
+    models += design.models
     covariates = tuple(column.covariate() for column in encoding.columns)
     covariates += (Covariate(),) * (len(encoding.plain) - encoding.tails)
     covariates += (Covariate(is_tail=True),) * encoding.tails + (Covariate(),) * len(encoding.crowded)
@@ -75,8 +76,10 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
             msgspec.structs.replace(covariate, design_effect=effects.get(source, msgspec.UNSET))
             for covariate, source in zip(covariates, sources, strict=True)
         )
+    covariates += design.covariates
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
-    return Problem(covariates, tuple(models), question.features, seed, estimand, question.trim or None)
+    features = question.features or design.features
+    return Problem(covariates, tuple(models), features, seed, estimand, question.trim or None)
 
 
 def tilt(propensity: Floats, estimand: Estimand) -> Floats:

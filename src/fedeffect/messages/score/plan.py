@@ -186,6 +186,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     as_weighted: AsWeighted | UnsetType = UNSET
     findings: tuple[float, ...] | UnsetType = UNSET
     """The design's own figures from the Census."""
+    design_effects: tuple[Annotated[float, Meta(ge=1)], Annotated[float, Meta(ge=1)]] | UnsetType = UNSET
+    """Each arm's, if the design has measured its own weights."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
@@ -540,7 +542,7 @@ class Measure:
     def design_effects(self) -> Floats:
         """Kish's, for an arm whose weights are too uneven for the limits of even ones, and otherwise 1."""
         if not self.whom.odds:
-            return np.ones(2)
+            return floats(self.plan.design_effects or (1.0, 1.0))
         even = self.if_even
         limits = FURTHEST * even._even_noise(self.what.reach, self.unexplained) / even.usual_weight
         cohort = self.plan.populations[0].rows

@@ -31,6 +31,8 @@ def balance_entries(
         block = cohort.block(start, stop, ())
         values = scales[:, block.treated.astype(np.intp)] * is_kept(plan.trim, fitted.described)
         values[1] *= fitted.weights
+        if fitted.kept is not None and not plan.as_weighted:
+            values[0] *= fitted.kept
         if block.excluded is not None:
             values[:, block.excluded] = 0.0
         flags = stored.of_rows(start, stop)

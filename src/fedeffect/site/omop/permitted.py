@@ -9,7 +9,7 @@ from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
-from fedeffect.study.omop.events import Events
+from fedeffect.study.omop.events import Choices, Events
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import uses
 from fedeffect.study.table import Listed, Values, fold
@@ -41,9 +41,12 @@ class PermittedCohort:
         return self._cohort.keys(start, stop)
 
     def read(self, column: str, start: int, stop: int) -> Values:
+        return self._cohort.read(self._named(column), start, stop)
+
+    def _named(self, column: str) -> str:
         if fold(column) not in self.kinds:
             raise ColumnMismatch("The request reads a column that its question does not name.")
-        return self._cohort.read(column, start, stop)
+        return column
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:
         return None
@@ -56,6 +59,12 @@ class PermittedCohort:
 
     def at_risk(self, start: int, stop: int) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
         return self._cohort.at_risk(start, stop)
+
+    def choices(self) -> Choices:
+        return self._cohort.choices()
+
+    def at_choices(self, measurement: str, start: int, stop: int) -> NDArray[np.float64]:
+        return self._cohort.at_choices(self._named(measurement), start, stop)
 
     def measurements(self) -> dict[str, int]:
         return self._cohort.measurements()

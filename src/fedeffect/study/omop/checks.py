@@ -35,6 +35,11 @@ def check_design_columns(question: Question) -> None:
                     f"{column!r} looks past day 0, so the treatment may have changed it. It can be used in "
                     f"`cohort`, but not in the role {role!r}."
                 )
+        if design.grace and columns.measured(column) and role in ("cohort", "subgroup"):
+            raise StudyError(
+                f"{column!r} changes during a grace period, so it cannot be used in the role {role!r}. Use "
+                "one of [lookbacks]."
+            )
         if column == columns.STUDY_DAY and column not in earlier:
             raise StudyError(f"{column!r} counts from the start of `study_period`, so give the design one.")
         if column not in known:
@@ -57,6 +62,8 @@ def check_known_by_landmark(design: Design, name: str, start: int) -> int:
                 "any later day",
                 "No landmark reaches so far. Limit its windows, or use it as an outcome",
             )
+        if design.grace:
+            remedy = "With `grace_days`, it must look at no later day. Limit its windows"
         raise StudyError(
             f"The concept set {name!r} looks at {reach}. Only what is known by day {design.landmark} may "
             "choose or describe patients, or else the treatment and survival would decide who is studied. "

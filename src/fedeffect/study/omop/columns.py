@@ -16,6 +16,8 @@ DAYS_AT_RISK = "days_at_risk"
 """The follow-up if no outcome ends it."""
 DIED = "died"
 AFTER_DAY_0 = (TREATED, DAYS_TO_TREATMENT, DAYS_AT_RISK, DIED)
+CHOICES = ("last choice", "discharge day", "ending in grace")
+"""Of a grace period, as `events.Choices` has them. No study can name them."""
 
 ONE_DRUG = "one_drug_on_day_0"
 OBSERVED = "prior_observation"

@@ -64,9 +64,17 @@ class Design(Struct, frozen=True, dict=True):
         return section
 
     @property
-    def windows(self) -> tuple[CovariateWindow, ...]:
+    def baseline(self) -> tuple[CovariateWindow, ...]:
         listed = self.index.covariate_days
         return DEFAULT_WINDOWS if listed is UNSET else tuple(map(CovariateWindow, listed))
+
+    def last_baseline_day(self, domain: Domain) -> int:
+        return max(days[1] for days, domains in self.baseline if domain in domains)
+
+    @property
+    def windows(self) -> tuple[CovariateWindow, ...]:
+        """The `baseline`, and then one for what has become known in a grace period."""
+        return *self.baseline, *[CovariateWindow((0, self.grace - 1))] * bool(self.grace)
 
     @property
     def arms(self) -> tuple[str, str]:
@@ -110,13 +118,18 @@ class Design(Struct, frozen=True, dict=True):
         return self.index.landmark_days or 0
 
     @property
+    def grace(self) -> int:
+        """The last day of the grace period, or 0 if there is none."""
+        return (self.entry and self.entry.grace_days) or 0
+
+    @property
     def takes_all_episodes(self) -> bool:
         return bool(self.entry and self.entry.episodes == "all")
 
     @property
     def last_start(self) -> int:
         """The last day on which an entry's treatment can start, and still be known by the landmark."""
-        return self.landmark - self.definitions.days_ahead(self.arms[1])
+        return self.grace or self.landmark - self.definitions.days_ahead(self.arms[1])
 
     @property
     def censoring(self) -> tuple[str, ...]:
@@ -141,7 +154,7 @@ class Design(Struct, frozen=True, dict=True):
         applies = {
             columns.ONE_DRUG: self.new_users is not None,
             columns.IN_PERIOD: self.index.study_period is not None,
-            columns.STAYED: self.from_discharge,
+            columns.STAYED: self.from_discharge and not self.grace,
             columns.FOLLOWED: bool(self.measures and self.landmark),
             columns.NO_PRIOR_OUTCOME: not self.measures,
         }

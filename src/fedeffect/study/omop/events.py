@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from fedeffect.exact.random import Keys, hash64, mix
 from fedeffect.exact.sparse import SparseFlags
 from fedeffect.study.table import Table
 
@@ -33,6 +34,30 @@ class Events(NamedTuple):
     rows: Rows
     days: NDArray[np.float64]  # on which those rows first had it, while at risk
     excluded: Rows  # they had it before they were at risk
+
+
+class Choices(NamedTuple):
+    """For each row of a cohort with a grace period."""
+
+    last: NDArray[np.int8]
+    """The last day on which it could have started, which is the day of any start. -1 if there was none."""
+    discharged: NDArray[np.int8]
+    """The last day of its stay, or that of the grace period if it lasted longer or is no stay."""
+    ending: NDArray[np.int8]
+    """1 for the main outcome and 2 for a death, on the day of the start or in the period with none."""
+    started: NDArray[np.bool_]
+
+    def days(self, keys: Keys, grace: int) -> tuple[NDArray[np.int32], NDArray[np.int8]]:
+        """The row and the day of each choice.
+
+        Some sums read only a patient's first, so that is of a random day. The others follow in order.
+        """
+        counts = self.last.astype(np.int32) + 1
+        rows = np.arange(len(counts), dtype=np.int32).repeat(counts)
+        places = (np.arange(len(rows)) - (counts.cumsum() - counts)[rows]).astype(np.int8)
+        lots = (mix(keys, hash64("first choice")) % np.uint64(grace + 1)).astype(np.int8)
+        leading = np.minimum(lots, self.last)[rows]
+        return rows, np.where(places == 0, leading, places - (places <= leading))
 
 
 class Cells(NamedTuple):
@@ -150,3 +175,9 @@ class CohortTable(Table, Protocol):
 
     def measurements(self) -> dict[str, int]:
         """Each measurement's column, with the number of patients who have a value."""
+
+    def choices(self) -> Choices:
+        """In the `history`, each of their `days` has a row of its own, after the table's rows."""
+
+    def at_choices(self, measurement: str, start: int, stop: int) -> NDArray[np.float64]:
+        """Its latest value on each of these of the choices' `days`."""

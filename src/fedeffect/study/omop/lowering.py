@@ -84,7 +84,9 @@ def with_implied_keys(document: object) -> object:
             raise StudyError(
                 '`follow_up.from = "discharge"` needs an [entry] section, whose event is a stay.'
             )
-    elif isinstance(index, dict) and (designs == ["entry"] or index.get("landmark_days")):
+    elif isinstance(index, dict) and (
+        index.get("landmark_days") or (designs == ["entry"] and "landmark_days" in index)
+    ):
         timing |= {"treatment_time": columns.DAYS_TO_TREATMENT, "landmark": index.get("landmark_days")}
     implied = {"treatment": columns.TREATED, "outcome_type": "survival"}
     for prefix, given, wanted in (("", document, implied), ("follow_up.", follow_up, timing)):
@@ -203,6 +205,8 @@ def _with_folded_sections(study: Study) -> Study:
         return replace(study, new_users=_with_folded_lists(users))
     entry = study.entry
     assert entry
+    if (entry.landmark_days is UNSET) == (entry.grace_days is UNSET):
+        raise StudyError("[entry] needs either `landmark_days` or `grace_days`, but not both.")
     entry = replace(entry, event=fold(entry.event), treatment=fold(entry.treatment))
     if entry.episodes == "first":
         entry = replace(entry, episodes=UNSET)
@@ -287,14 +291,15 @@ def _check_index(design: Design) -> None:
             f"The concept set {name!r} defines the arms, so `censor_at` cannot name it. To censor at a "
             "switch, use [new_users.on_treatment]."
         )
-    if not 1 <= len(design.windows) <= MAX_WINDOWS:
-        raise StudyError(f"`covariate_days` must have 1 to {MAX_WINDOWS} windows.")
-    for window in design.windows:
+    most = MAX_WINDOWS - bool(design.grace)
+    if not 1 <= len(design.baseline) <= most:
+        raise StudyError(f"`covariate_days` must have 1 to {most} windows.")
+    for window in design.baseline:
         _check_window("`covariate_days`", window.days, 0)
     if index.study_period and index.study_period[0] > index.study_period[1]:
         raise StudyError("`study_period` must give its first date, and then its last.")
-    if design.landmark >= design.horizon and not design.from_discharge:
-        raise StudyError("`landmark_days` must be before the horizon.")
+    if max(design.landmark, design.grace) >= design.horizon and not design.from_discharge:
+        raise StudyError(f"`{'grace' if design.grace else 'landmark'}_days` must be before the horizon.")
 
 
 def _check_controls(design: Design, controls: tuple[str, ...]) -> None:

@@ -12,6 +12,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from fedeffect.study.errors import StudyError
 
 LONGEST_DAYS = 73_050  # two centuries, so that a window can stand for "at any time"
+LONGEST_GRACE = 30  # a site stores a patient's history again for each of its days
 
 EPOCH = datetime.date(1970, 1, 1)
 
@@ -69,11 +70,14 @@ class NewUsers(_Index, frozen=True, kw_only=True):
 
 
 class Entry(_Index, frozen=True, kw_only=True):
-    """Day 0 is the first `event`. Those who are treated by the landmark are compared with the rest."""
+    """Day 0 is the first `event`. It has either a landmark or a grace period."""
 
     event: str
     treatment: str
-    landmark_days: Days
+    landmark_days: Days | UnsetType = UNSET
+    """Those who are treated by this day are compared with the rest, from then on."""
+    grace_days: Annotated[int, Meta(ge=1, le=LONGEST_GRACE)] | UnsetType = UNSET
+    """Starting by this day is compared with not doing so, in everyone and from day 0."""
     episodes: Literal["first", "all"] | UnsetType = UNSET
     """With "all", each episode of the event is a row with its own day 0."""
 

@@ -45,10 +45,16 @@ def _strategies(design: Design) -> Iterator[str]:
                 f"Every episode of {first} is a row, and the figures are for episodes. The intervals allow "
                 "for a patient's episodes being alike."
             )
-        yield (
-            f"Day 0 is {start} of {first}. Those given {second} by day {design.landmark} "
-            f"are compared with the rest, among those still {still} after that day."
+        compared = (
+            f"Those given {second} by day {design.landmark} are compared with the rest, among those still "
+            f"{still} after that day."
         )
+        if design.grace:
+            compared = (
+                f"Starting {second} by day {design.grace} is compared with not doing so, in everyone. Under "
+                "the first, patients start on the earlier days as they did, and all others on that day."
+            )
+        yield f"Day 0 is {start} of {first}. {compared}"
     else:
         yield f"New users of {first} are compared with new users of {second}. Day 0 is the first exposure."
     if design.entry and design.last_start < design.landmark:
@@ -89,7 +95,8 @@ def _eligibility(design: Design) -> Iterator[str]:
 
 def _outcome(design: Design) -> Iterator[str]:
     start = "discharge" if design.from_discharge else f"day {design.landmark}"
-    yield f"The outcome is a first {design.outcomes[0]} after {start}."
+    when = "on or after" if design.grace and not design.from_discharge else "after"
+    yield f"The outcome is a first {design.outcomes[0]} {when} {start}."
     yield from _qualifications(design, design.outcomes[0])
 
 

@@ -1,0 +1,1 @@
+"""A grace period, by cloning, censoring and weighting."""

@@ -1,0 +1,16 @@
+"""The model of the treatment is of starting on a day, so it also reads that day and any discharge."""
+
+from fedeffect.designs import models
+from fedeffect.designs.grace.section import Grace
+from fedeffect.messages.cohort.encoding import Encoding
+from fedeffect.messages.learner.problem import Covariate
+from fedeffect.study.model import Question
+
+
+class Models(models.Models):
+    features = 0  # a patient's weights are multiplied, and so would be the chance in these corrections
+
+    def __init__(self, question: Question, encoding: Encoding) -> None:
+        super().__init__(question, encoding)
+        assert isinstance(question.design, Grace)
+        self.covariates = (Covariate(levels=question.design.days + 1), Covariate(levels=2))

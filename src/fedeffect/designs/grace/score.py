@@ -1,0 +1,133 @@
+"""Weights each clone by the inverse of its chance of having kept to its strategy."""
+
+import math
+from dataclasses import replace
+from typing import cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedeffect.cohort.rows import Ending
+from fedeffect.designs import score
+from fedeffect.designs.grace.rows import Copies
+from fedeffect.designs.grace.section import Grace
+from fedeffect.designs.grace.sums import MOST_RAISED, SHAPES, WEIGHTS, Findings
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.message import Message
+from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
+from fedeffect.learner.interface import Fitted, in_own_arm
+from fedeffect.messages.learner.models import SharedModels, held_propensity
+from fedeffect.messages.learner.regressions import OUTCOME
+from fedeffect.messages.request import header_of, question_of
+from fedeffect.messages.score.census import NOISE
+from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.sealed import TAILS
+
+_KEEPING, _COARSE, _CHANCE, _LAST_CHANCE = range(4)
+_HEAVIEST = 1e4
+
+
+class Score(score.Score):
+    def census_parts(self, request: Message) -> dict[str, Floats]:
+        chances, view, grace = self._chances(request), cast(Copies, self.cohort.view), _days(request)
+        last, discharged, ending, started = view.choices()
+        usual = SharedModels.of(request).treated_share
+
+        def of_block(start: int, stop: int) -> Whole:
+            block = self.cohort.block(start, stop, ())
+            rows = self.cohort.table_rows(start, stop)[block.first]
+            waited, starts = last[rows] == grace, started[rows]
+            at_home = waited & (discharged[rows] < grace)
+            counts = [~waited & ~starts, waited, waited & starts, at_home, at_home & starts]
+            waiting, on_last = floats(chances[_CHANCE:, rows])
+            on_last = held_propensity(on_last, usual)
+            control, treated = 1 / waiting, np.where(waited, 1 / on_last, 1.0)
+            weights = control[~starts], treated
+            tied = control * [~starts, starts * (1 - on_last), starts * np.square(1 - on_last) / on_last]
+            is_later = (block.ending[block.first] == [[Ending.EVENT], [Ending.COMPETING]]) & (
+                ending[rows] == 0
+            )
+            ties = (
+                *(tied[:, None] * (ending[rows] == [[1], [2]])),
+                *(each * is_later for each in (control * ~starts, treated * starts)),
+            )
+            terms = np.minimum(np.vstack([counts, *ties]), FURTHEST * NOISE)
+            return np.concatenate([*map(_histogram, weights), summed(rounded(terms))])
+
+        sums = np.sum([of_block(*span) for span in self.cohort.spans()], axis=0) / ONE
+        parts = np.split(sums, np.cumsum([math.prod(each) for each in SHAPES.values()]))
+        return {name: its.reshape(shape) for (name, shape), its in zip(SHAPES.items(), parts, strict=False)}
+
+    def weighting(self, request: Message) -> score.Weighting:
+        plan = header_of(request).totals
+        assert plan
+        _, raised, lowered, ratios = Findings.of(plan)
+        raised, lowered, ratios = raised.clip(1.0, MOST_RAISED), lowered.clip(0.0, 1.0), ratios.clip(1.0)
+        chances, view, grace = self._chances(request), cast(Copies, self.cohort.view), _days(request)
+        last, _, ending, started = view.choices()
+
+        def weighted(start: int, stop: int, fitted: Fitted) -> Fitted:
+            rows = self.cohort.read(start, stop)
+            entries = view.entries[self.cohort.table_rows(start, stop)]
+            weights, coarse, waiting, on_last = floats(chances[:, entries])
+            waited, ended = last[entries] == grace, ending[entries]
+            # Under "start", those who ended on the last day with no start already count for themselves.
+            tied = np.where(rows.treated, weights - (weights - 1) / ratios[ended], weights * raised[ended])
+            is_own = rows.treated == started[entries]
+            plain = np.where(~is_own & (last[entries] == grace - 1), lowered[ended], 1.0)
+            is_weighted = ~rows.treated | waited
+            refinement = np.where(rows.treated, 1.0, -1.0) * (weights - coarse) * is_weighted * (ended == 0)
+            residuals = rows.labels[OUTCOME] - in_own_arm(rows.treated, fitted.means["outcome"])
+            evidence = np.zeros_like(fitted.evidence)
+            evidence[-1] = refinement * residuals * rows.known[OUTCOME]
+            # Overlap is judged by the chances that the weights invert, wherever those are slight.
+            described = fitted.described.clip(TAILS[1], 1 - TAILS[1])
+            described = np.where(waiting < TAILS[1], 1 - waiting, described)
+            described = np.where(waited & (on_last < TAILS[1]), on_last, described)
+            return replace(
+                fitted,
+                propensity=np.full(stop - start, 0.5),
+                weights=np.where(is_weighted, np.where(ended > 0, tied, weights), plain),
+                calibrated=described,
+                evidence=evidence,
+                refinement=refinement,
+                kept=is_own,
+            )
+
+        return weighted
+
+    def subgroups_weighting(self, request: Message) -> score.Weighting:
+        return self.weighting(request)
+
+    def _chances(self, request: Message) -> NDArray[np.float32]:
+        """For each entry: the weight of its choices, and the same under the coarse models; its chance of no
+        start on any of its days; and that of a start on the last of them."""
+        cohort, models = self.learning(request)
+        view = cast(Copies, cohort.view)
+        last = view.choices().last
+        found = np.ones((4, len(last)), np.float32)
+
+        def of_block(start: int, stop: int, fitted: Fitted) -> None:
+            assert view.days is not None
+            rows = cohort.table_rows(start, stop)
+            entries, starts, days = view.entries[rows], view.treated[rows], view.days[rows]
+            coarse = fitted.weights - np.where(starts, 1.0, -1.0) * fitted.refinement
+            factors = floats([fitted.weights, coarse, 1 - fitted.described])
+            firsts = np.flatnonzero(np.diff(entries, prepend=-1))
+            products = np.multiply.reduceat(factors, firsts, axis=1)
+            found[:_LAST_CHANCE, entries[firsts]] = products.clip(1 / _HEAVIEST, _HEAVIEST)
+            found[:_CHANCE, entries[starts]] = factors[:_CHANCE, starts]
+            is_last = days == last[entries]
+            found[_LAST_CHANCE, entries[is_last]] = fitted.described[is_last]
+
+        list(models.each(of_block, cohort.spans()))
+        return found
+
+
+def _days(request: Message) -> int:
+    return cast(Grace, question_of(request).design).days
+
+
+def _histogram(weights: Floats) -> Whole:
+    beyond = rounded((weights / WEIGHTS[:-1, None] - 1).clip(0.0, 1.0))
+    return -np.diff(summed(beyond), prepend=len(weights) * int(ONE), append=0)

@@ -1,0 +1,34 @@
+"""The key `grace_days` of [entry]."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, ClassVar
+
+from fedeffect.designs.section import Section
+
+if TYPE_CHECKING:
+    from fedeffect.study.model import Study
+
+
+class Grace(Section, frozen=True, kw_only=True):
+    folder: ClassVar[str] = "grace"
+    has_other_estimands: ClassVar[bool] = False
+    remedy: ClassVar[str] = "Narrow the cohort, shorten `grace_days`, or use a landmark."
+
+    days: int
+
+    @property
+    def title(self) -> str:
+        return "`grace_days`"
+
+    @property
+    def has_inverse_weights(self) -> bool:
+        return False  # they follow from several chances, so its Census counts the weights themselves
+
+    def faults(self, study: "Study") -> Iterator[str]:
+        given = {
+            "estimand": study.whom != "ate",
+            "trim": study.trim,
+            "rows_per_patient": study.rows_per_patient,
+        }
+        for key in filter(given.get, given):
+            yield f"With `grace_days`, the effect is for everyone who entered. Remove `{key}`."
