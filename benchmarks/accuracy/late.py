@@ -4,7 +4,8 @@
 python -m benchmarks.accuracy.late outside --draws 12 --share 0.15 --share 0.5
 
 WORLD is one of `benchmarks.accuracy.omop`, or `meridian`, or `own-habits`. The late site is the one nearest
-to each share. No plan is discarded here. `move` is from the whole plan's figure, and `bias` from the truth,
+to each share, or for over a half, all but the one nearest to the rest.
+No plan is discarded here. `move` is from the whole plan's figure, and `bias` from the truth,
 both in the whole plan's standard errors. They are means over the outcomes and subgroups.
 """
 
@@ -75,16 +76,18 @@ def one_draw(name, shares, on_treatment, seed):
             if whole is None or name == "own-habits":
                 whole = figures_of(question, run_study(question, tables).estimate)
             rows = sum(table.rows for table in tables.values())
+            sizes = {site: table.rows / rows for site, table in tables.items()}
+            nearest = min(tables, key=lambda site: abs(sizes[site] - min(share, 1 - share)))
             late = (
-                "late" if "late" in tables else min(tables, key=lambda s: abs(tables[s].rows / rows - share))
+                ["late"] if "late" in tables else [nearest] if share <= 0.5 else [*tables.keys() - {nearest}]
             )
-            done = run_study(question, tables, late=[late])
+            done = run_study(question, tables, late=late)
             totals = totals_of(done.request, done.summaries, done.opening)
-            found = " ".join(misfits(done.request, done.summaries, totals, done.estimate, [late]))
+            found = " ".join(misfits(done.request, done.summaries, totals, done.estimate, late))
             for figure, own in figures_of(question, done.estimate).items():
                 if own and own.estimate is not None and (usual := whole[figure]) and figure in truth:
                     error = min(usual.high - usual.estimate, usual.estimate - usual.low) / 1.96
-                    line = {"late": share, "seed": seed, "misfits": found, "share": tables[late].rows / rows}
+                    line = {"late": share, "seed": seed, "misfits": found, "share": sum(map(sizes.get, late))}
                     line["move"] = (own.estimate - usual.estimate) / error
                     line["width"] = (own.high - own.low) / (usual.high - usual.low)
                     for prefix, each in (("", own), ("whole ", usual)):

@@ -231,7 +231,7 @@ def test_a_large_site_surveys_a_fortieth_of_its_people_once_for_each_version(tmp
         return Offer(site.restart().cohorts).survey(source, site.loader.store(), site.policy)
 
     with monkeypatch.context() as patched:
-        patched.setattr("fedeffect.data.omop.survey.SAMPLED_PEOPLE", 5)
+        patched.setattr("fedeffect.data.omop.survey.COUNTED_PEOPLE", 5)
         first = after_a_restart()
     assert first.inventory.sample == (400, 10)
     assert after_a_restart() == first

@@ -6,7 +6,7 @@ python -m benchmarks.speed.omop.virtual 0 1 2 3 [--flat]
 Arrivals, faults and the measure are those of `benchmarks.speed.omop`, or of `benchmarks.speed week`, for each
 seed. The statistics are toys, which take the time that the real ones were measured to, and reuse nothing.
 There is one coordinator, no site lacks memory, and a crash is a freeze. A plan is taken to suit late sites
-unless they hold over `--misfit` of the patients.
+unless it lacked too many patients.
 """
 
 import asyncio

@@ -32,6 +32,9 @@ class Limits(Struct, frozen=True, kw_only=True):
     """Names the coordinators in their seats, at a site with a secret of its own. Others get other seeds."""
 
 
+MOST_UNPLANNED = 0.5
+"""A plan does not suit if one of its rounds lacked more than this share of the rows."""
+
 UNFORESEEN = "Submit the study again"
 """It is in the reason of every refusal that a plan which had heard from the site would have avoided."""
 

@@ -286,3 +286,30 @@ def test_an_outage_of_every_site_does_not_skip_a_round_that_asks_only_some(simul
         for site in net.sites.values():
             site.start()
         assert (await net.analyst.until(study)).missed_planning == ()
+
+
+@pytest.mark.parametrize(("together", "plans"), [(False, 1), (True, 2)])
+def test_sites_with_most_patients_call_for_a_new_plan_only_if_they_missed_one_round_together(
+    simulated, monkeypatch, together, plans
+):
+    async def by_size(self, round, summaries, opening, estimate, missed):
+        return ["size"] * (len(missed) > 2)
+
+    monkeypatch.setattr(ToyCompute, "misfits", by_size)
+
+    @simulated
+    async def _(net):
+        await net.start({name: {"rows": 1000 + 10 * (name == "s5"), "took_s": 2} for name in FIVE})
+        first = [net.sites[name] for name in ("s1", "s2", "s3")[: 2 + together]]
+        for site in first:
+            site.stop()
+        rule = LENIENT | {"min_patient_share": 0.3, "required": ["s1", "s2", "s3"]}
+        study = await net.analyst.submit("k", coverage=rule)
+        await net.analyst.until(study, lambda status: status.progress.round > 1)
+        net.sites["s3"].stop()
+        for site in first[:2]:
+            site.start()
+        await waiting_in_score(net, study, "s3")
+        net.sites["s3"].start()
+        assert (await net.analyst.until(study)).state == "published"
+        assert (await steps_received(net, "s5")).count("score") == plans

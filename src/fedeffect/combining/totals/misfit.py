@@ -20,13 +20,13 @@ from fedeffect.disclosure.counts import least_sure
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.protocol import MOST_UNPLANNED
 from fedeffect.messages.score import census, sealed
 from fedeffect.messages.score.plan import Measure
 from fedeffect.messages.summaries import cohort_rows
 from fedeffect.messages.sums import Total
 from fedeffect.support.caching import cached_property
 
-_MOST_UNPLANNED = 0.5  # of the rows
 _MATERIAL = 0.05
 """Sites with less than this share of each arm leave no imbalance that matters."""
 _MOST_GROWTH = 1.25
@@ -53,9 +53,8 @@ def misfits(
     if not late:
         return []
     share = sum(map(cohort_rows, late.values())) / sum(map(cohort_rows, scored.values()))
-    if share > _MOST_UNPLANNED:
-        return ["size"]
-    return [*dict.fromkeys(_Scored(asked, Pooled(asked.plan, opened), late, share).misfits(estimate))]
+    found = _Scored(asked, Pooled(asked.plan, opened), late, share).misfits(estimate)
+    return ["size"] * (share > MOST_UNPLANNED) + [*dict.fromkeys(found)]
 
 
 @dataclass(frozen=True)
@@ -106,7 +105,7 @@ class _Scored:
 
     def _exceeds(self, found: Floats, planned: Floats, noise: Floats) -> bool:
         """`planned` was scaled up from the other sites' counts, with their chance and their noise."""
-        plan, growth = self.asked.plan, 1 / (1 - self.late_share)
+        plan, growth = self.asked.plan, 1 / (1 - min(self.late_share, MOST_UNPLANNED))
         of_census = np.square(growth * census.NOISE) * max(len(plan.subgroups()), 1)
         variances = np.maximum(found, 0.0) * plan.rows_each * (growth - 1) + noise + of_census
         return bool((found > np.maximum(_MOST_GROWTH * planned, planned + _SURE * np.sqrt(variances))).any())

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.state.records import Answer, Participant, Participants, Round, Stage
 from fedeffect.disclosure.sealing.totals import IMPOSSIBLE
-from fedeffect.messages.protocol import UNFORESEEN, NonContributor
+from fedeffect.messages.protocol import MOST_UNPLANNED, UNFORESEEN, NonContributor
 from fedeffect.study.model import Coverage
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.site_api import Need, Refusal
@@ -25,6 +25,9 @@ EVERY_SITE = Coverage(wait_s=math.inf)
 PLANNING_SHARE = 0.5
 """Only Score needs everyone. An earlier round can close once it has heard from this share of patients. It is
 a judgement; journal/stragglers.md has the reason for a floor."""
+
+MOST_EVER_MISSING = 2 / 3
+"""Of the patients, whose sites missed any round of a plan. journal/the-long-tail.md has the trials."""
 
 SWAYING_SHARE, LEAST_TO_OUTVOTE = 0.25, 3
 """Sites with over this share of the patients, which is a judgement, could change how another's coding is
@@ -210,6 +213,18 @@ def missed(round: Round, participants: Participants) -> set[str]:
     """The sites that a closed round asked in vain, for any reason but what their rows hold."""
     answers = ((site, participants[site].answer) for site in asked(round, participants))
     return {site for site, a in answers if a is None or (a.refusal and not _rests_on_rows(a.refusal))}
+
+
+def share_of(sites: Collection[str], participants: Participants) -> float:
+    return _share(sum(participants[site].rows for site in sites), sum(p.rows for p in participants.values()))
+
+
+def rested_on_most(stage: Stage, scored: Participants) -> bool:
+    """Whether every round of its plan had most of these sites' patients, and enough of them were in all."""
+    together, ever = (
+        share_of(scored.keys() & each, scored) for each in (stage.missed_together, stage.missed_planning)
+    )
+    return together <= MOST_UNPLANNED and ever <= MOST_EVER_MISSING
 
 
 def _rests_on_rows(refusal: Refusal) -> bool:

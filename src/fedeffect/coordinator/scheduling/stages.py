@@ -10,6 +10,7 @@ import math
 from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -178,6 +179,8 @@ class Stages:
                 files, missed = rounds.summaries(participants), rounds.missed(round, participants)
                 if round.asked is None:  # the planner learns who missed a round from who was asked
                     round = replace(round, asked=tuple(sorted({*files, *missed})))
+                share_of = partial(rounds.share_of, participants=participants)
+                together = max(active.stage.missed_together, tuple(sorted(missed)), key=share_of)
                 missed.update(active.stage.missed_planning)
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
                 if round.step == "profile":
@@ -192,7 +195,7 @@ class Stages:
                     await self._fall_short(active, closing, str(error), silent)
                     return
                 stage = await self._opening(active, listed, planned, missed, opened.is_scant)
-                stage = replace(stage, unsealed=unsealed, answers=answers)
+                stage = replace(stage, unsealed=unsealed, answers=answers, missed_together=together)
                 await self.write(active.id, active.number, active.holding(stage))
 
     async def _put_answers(
@@ -392,9 +395,12 @@ class Stages:
                 await self._fall_short(active, closing, verdict.reason, ())
             return
         late = sorted(summaries.keys() & {*active.stage.missed_planning})
-        if {*late} - active.counted and (
-            misfits := await self._compute.misfits(round, summaries, opening, estimate, late)
-        ):
+        misfits = []
+        if {*late} - active.counted:
+            misfits = await self._compute.misfits(round, summaries, opening, estimate, late)
+        if rounds.rested_on_most(active.stage, {site: participants[site] for site in summaries}):
+            misfits = [each for each in misfits if each != "size"]
+        if misfits:
             await self._replace_plan(active, round, participants, closing, Misfit(late, misfits))
             return
         stage = await self._published(active, participants, estimate, closed=not silent)

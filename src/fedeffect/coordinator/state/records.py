@@ -214,6 +214,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     missed_planning: tuple[str, ...] = ()
     """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
+    missed_together: tuple[str, ...] = ()
+    """Those of them that missed the round which lacked the most patients."""
     unsealed: tuple[str, ...] = ()
     """The sites that have sent an `unsealed` answer to any round."""
     plans: int = 1

@@ -23,8 +23,9 @@ from fedeffect.study.omop.events import CORE_DOMAINS, Domain
 
 SAMPLED_PEOPLE = 50_000
 """A judgement: enough to count a concept that one patient in 1,000 has, and few enough to take seconds."""
-_ONE_IN = 40
-"""A large site samples more, or a loose bound on its users of a rare drug makes studies wait for it."""
+COUNTED_PEOPLE, _ONE_IN = 200_000, 40
+"""The inventory samples more, and a large site more still, or a loose bound on its users of a rare drug makes
+studies wait for it."""
 
 _SAMPLED = Among("person", "SELECT person FROM sampled")
 _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
@@ -64,13 +65,13 @@ class Fault(NamedTuple):
     is_serious: bool = True
 
 
-def draw_sample(engine: Engine, tables: Tables) -> Sample:
+def draw_sample(engine: Engine, tables: Tables, least: int = SAMPLED_PEOPLE) -> Sample:
     """Leaves the tables `people` and `sampled`."""
     engine.put("people", {"person": tables.store.arrays("people")[0]})
     people = tables.store.arrays("people").size
     if not people:
         raise TableError("The table person has no rows.")
-    size = max(min(people, SAMPLED_PEOPLE), people // _ONE_IN)
+    size = max(min(people, least), people // _ONE_IN)
     engine.run(
         f"""CREATE TEMP TABLE sampled AS SELECT person, (row_number() OVER () - 1)::INTEGER AS row
             FROM (FROM people ORDER BY hash(person), person LIMIT {size:d})"""
@@ -79,7 +80,7 @@ def draw_sample(engine: Engine, tables: Tables) -> Sample:
 
 
 def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
-    sample = draw_sample(engine, tables)
+    sample = draw_sample(engine, tables, COUNTED_PEOPLE)
     return Survey(_inventory(engine, tables, access, sample), unenforceable(engine, tables, access))
 
 

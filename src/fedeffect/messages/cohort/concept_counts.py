@@ -3,14 +3,16 @@ absent site's cohort has a bound."""
 
 import math
 from collections.abc import Iterable
+from itertools import accumulate
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
 from fedeffect.study.omop.design import Design
 
-ROOM_BYTES = 256 << 10
-"""The list always takes this much as it leaves the site. It holds about 4,000 concepts."""
+NAMED_BYTES, UNNAMED_BYTES = 256 << 10, 64 << 10
+ROOM_BYTES = NAMED_BYTES + UNNAMED_BYTES
+"""The list takes this much as it leaves the site. It names about 4,000 concepts, and lists 12,000 more."""
 LONGEST_NAME = 80
 
 _DEVIATIONS = 6  # of the sample's count, so that a bound fails less than once in a hundred million times
@@ -32,6 +34,14 @@ class ConceptCount(Struct, frozen=True, array_like=True):
     """In the sample, with a record of it or of a descendant. Noise has raised it."""
 
 
+class Tier(Struct, frozen=True, array_like=True):
+    """Concepts for whose names there is no room. Without them, a rare drug would count as the commonest."""
+
+    most_patients: Count
+    gaps: tuple[int, ...]
+    """From 0 to the lowest id, and from each to the next."""
+
+
 class ConceptCounts(Struct, frozen=True, kw_only=True):
     concepts: tuple[ConceptCount, ...]
     sampled: Annotated[int, Meta(ge=1, le=2**40)] | None
@@ -40,6 +50,7 @@ class ConceptCounts(Struct, frozen=True, kw_only=True):
     """The noise's mean."""
     unlisted: Count | None
     """The most patients in the sample with any other concept. None if the policy hides some concepts."""
+    unnamed: tuple[Tier, ...] = ()
 
     def likely_patients(self, concept: ConceptCount, people: int) -> int:
         patients = max(concept.patients - self.raised_by, 0)
@@ -56,7 +67,8 @@ class ConceptCounts(Struct, frozen=True, kw_only=True):
         return min(self._most_patients(ids, people), people)
 
     def _most_patients(self, ids: Iterable[int], people: int) -> int:
-        listed = {concept.id: concept.patients for concept in self.concepts}
+        listed = {id: tier.most_patients for tier in self.unnamed for id in accumulate(tier.gaps)}
+        listed |= {concept.id: concept.patients for concept in self.concepts}
         patients = 0
         for concept in ids:
             count = listed.get(concept, self.unlisted)

@@ -2,6 +2,7 @@
 
 import hmac
 from contextlib import suppress
+from itertools import groupby, pairwise
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -12,7 +13,14 @@ from fedeffect.data.omop.store import Store
 from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.decisions import always_enough, are_enough, noise_room, raised
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.messages.cohort.concept_counts import LONGEST_NAME, ROOM_BYTES, ConceptCount, ConceptCounts
+from fedeffect.messages.cohort.concept_counts import (
+    LONGEST_NAME,
+    NAMED_BYTES,
+    UNNAMED_BYTES,
+    ConceptCount,
+    ConceptCounts,
+    Tier,
+)
 from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.omop.cohorts import Cohorts, allowance
@@ -85,23 +93,34 @@ def concept_counts(inventory: "Inventory", limits: Limits) -> ConceptCounts:
     noisy = raised(exact, limits, "concepts", names=(each.id for each in inventory.concepts)).tolist()
     common = np.flatnonzero(are_enough(exact, limits, "concepts")).tolist()
     common.sort(key=lambda at: (not inventory.concepts[at].is_ingredient, -noisy[at]))
-    listed = []
-    room = ROOM_BYTES - _HEADER_BYTES
-    unlisted = always_enough(limits)
+    listed, left, room = list[ConceptCount](), list[ConceptCount](), NAMED_BYTES - _HEADER_BYTES
     for at in common:
         concept = inventory.concepts[at]
         entry = ConceptCount(
             concept.id, concept.name[:LONGEST_NAME], concept.domain[:LONGEST_NAME], noisy[at]
         )
         room -= len(msgspec.json.encode(entry)) + 1
-        if room >= 0:
-            listed.append(entry)
-        else:
-            unlisted = max(unlisted, entry.patients)
+        (listed if room >= 0 else left).append(entry)
+    unnamed, unlisted = _in_tiers(left)
     sample = inventory.sample
     return ConceptCounts(
         concepts=tuple(listed),
         sampled=sample.sampled if sample.sampled < sample.people else None,
         raised_by=noise_room(limits) // 2,
-        unlisted=unlisted if inventory.is_whole else None,
+        unlisted=max(unlisted, always_enough(limits)) if inventory.is_whole else None,
+        unnamed=unnamed,
     )
+
+
+def _in_tiers(concepts: list[ConceptCount]) -> tuple[tuple[Tier, ...], int]:
+    """The commonest, as far as the room goes, and the most patients of any other. Tiers are a fifth apart."""
+    tiers, room = list[Tier](), UNNAMED_BYTES
+    ordered = sorted(concepts, key=lambda each: -each.patients)
+    for _, grouped in groupby(ordered, lambda each: (each.patients**4).bit_length()):
+        alike = [*grouped]
+        ids = sorted(each.id for each in alike)
+        tier = Tier(alike[0].patients, tuple(after - before for before, after in pairwise([0, *ids])))
+        if (room := room - len(msgspec.json.encode(tier)) - 1) < 0:
+            return tuple(tiers), tier.most_patients
+        tiers.append(tier)
+    return tuple(tiers), 0
