@@ -159,6 +159,13 @@ def test_a_large_site_is_matched_a_page_at_a_time(monkeypatch):
     assert paged.arms.treated.rows == paged.arms.control.rows > 0.95 * whole.arms.treated.rows
 
 
+def test_a_small_cohort_lowers_a_high_ratio_so_that_its_controls_can_be_counted():
+    tables, rows = hospitals((800,))
+    estimate = run_study(parse_study(matching.study("stay", ratio=100)), tables).estimate
+    assert estimate.arms.control.rows == pytest.approx((rows.treated == 0).sum(), rel=0.35)
+    assert any("each had at most" in check.sentence for check in estimate.diagnostics)
+
+
 def test_trimmed_patients_are_not_matched():
     study = parse_study(matching.study("stay", ratio=1) | {"trim": [0.15, 0.5]})
     estimate = run_study(study, hospitals()[0], limits=EXACT).estimate

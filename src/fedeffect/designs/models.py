@@ -3,6 +3,7 @@
 from typing import ClassVar
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from fedeffect.designs.parts import part_of
 from fedeffect.exact.maths import Floats
@@ -14,6 +15,8 @@ from fedeffect.study.model import Question
 class Models:
     features: ClassVar[int | None] = None
     """The Fourier features to balance, unless the study says. None lets the learner choose."""
+    usual_rows: int | UnsetType = UNSET
+    """As a `Problem`'s."""
     covariates: tuple[Covariate, ...] = ()
     """Those that all models read beyond the study's own. The design's `View` has their codes."""
 

@@ -13,4 +13,5 @@ class Models(models.Models):
     def __init__(self, question: Question, encoding: Encoding) -> None:
         super().__init__(question, encoding)
         assert isinstance(question.design, Grace)
-        self.covariates = (Covariate(levels=question.design.days + 1), Covariate(levels=2))
+        self.usual_rows = days = question.design.days + 1
+        self.covariates = (Covariate(levels=days), Covariate(levels=2))

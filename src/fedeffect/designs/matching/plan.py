@@ -21,14 +21,13 @@ class Plan(default.Plan):
     def adapted(self, question: Question, plan: ScorePlan, counted: Counted) -> ScorePlan:
         assert question.matching
         plan = replace(plan, as_weighted=as_weighted(question.matching, plan.eligible))
-        ratio = question.matching.ratio
-        if not ratio:
+        if not question.matching.ratio:
             return plan
         patients = np.maximum(counted.patients, _LEAST_ROWS)
         mean, square = (counted.sums("scores") / total(patients)).tolist()
         doubt = math.sqrt(counted.variances("scores")[1]) / float(total(patients))
         controls, treated = np.minimum(np.maximum(counted.sums("matchable"), _LEAST_ROWS), patients).tolist()
-        shares = floats([min(max(controls, treated), ratio * treated), treated]) / patients
+        shares = floats([min(max(controls, treated), plan.most_controls * treated), treated]) / patients
         populations = []
         for each in plan.populations:
             control_rows, treated_rows = tidy(np.maximum(shares * each.rows, _LEAST_ROWS))

@@ -100,9 +100,9 @@ class Score(score.Score):
                 if matching.strata:
                     found = sets.stratified(*rows, page.counts[among], matching.strata)
                 else:
-                    assert matching.ratio and matching.caliper and plan.findings
+                    assert matching.caliper and plan.findings
                     caliper = matching.caliper * plan.findings[0]
-                    found = sets.matched(*rows, matching.ratio, caliper, self.cohort.workspace.checkpoint)
+                    found = sets.matched(*rows, plan.most_controls, caliper, self.cohort.workspace.checkpoint)
                 shares[start + among] = found
             start += len(page.scores)
         return shares

@@ -15,13 +15,15 @@ REACH = 5.0
 """For its standard deviation, a score counts as at most this far from the usual one, in log odds."""
 _STRATA_FOR_EACH = 5
 """One patient moves another across each edge. So many edges change the weights by about one patient's."""
+_CONTROLS_FOR_EACH, _ALWAYS = 40, 4
+"""A ratio over the second needs so many controls for each, or noise would drown their count."""
 
 
-def as_weighted(matching: Matching, eligible: tuple[float, float] | None) -> AsWeighted:
+def as_weighted(matching: Matching, eligible: tuple[float, float]) -> AsWeighted:
     """The room that the Score round's noise must have."""
     if matching.strata:
         return AsWeighted(spill=max(matching.strata / _STRATA_FOR_EACH, 1.0))
-    return AsWeighted(eligible, matching.ratio or 1)
+    return AsWeighted(eligible, min(matching.ratio or 1, max(int(eligible[0] / _CONTROLS_FOR_EACH), _ALWAYS)))
 
 
 class Sums(sums.Sums):

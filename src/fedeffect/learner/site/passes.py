@@ -71,7 +71,8 @@ class Sample:
         patients = np.sum(list(each_block(read, _spans(count, block_rows(width)), cohort.workspace)), axis=0)
         if patients.sum() < count:
             patient = np.cumsum(first)
-            room = np.minimum(_MOST_PATIENTS * count / patient[-1] / np.bincount(patient)[patient], 1.0)
+            most = max(_MOST_PATIENTS * count / patient[-1], _MOST_PATIENTS * (problem.usual_rows or 0))
+            room = np.minimum(most / np.bincount(patient)[patient], 1.0)
             worth *= np.minimum(FitSample(cohort, tuple(range(len(labels))), count).shares[:, None], room)
         exposure = np.zeros(0)
         for m, model in enumerate(problem.models):

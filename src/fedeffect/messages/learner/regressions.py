@@ -35,6 +35,8 @@ class Problem(msgspec.Struct, frozen=True):
     seed: int
     estimand: Estimand
     trim: tuple[float, float] | None = None
+    usual_rows: int | msgspec.UnsetType = msgspec.UNSET
+    """So many of one patient's are never unusual, since her labels decide their number."""
 
     @property
     def guides(self) -> tuple[int, ...]:
@@ -79,7 +81,9 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
     covariates += design.covariates
     seed = hash64(question.seed, question.cohort, question.treatment, question.outcome) >> 16
     features = question.features or design.features
-    return Problem(covariates, tuple(models), features, seed, estimand, question.trim or None)
+    return Problem(
+        covariates, tuple(models), features, seed, estimand, question.trim or None, design.usual_rows
+    )
 
 
 def tilt(propensity: Floats, estimand: Estimand) -> Floats:
