@@ -154,6 +154,7 @@ def install(world, compute=ToyCompute, key_pair=lambda name: None, **settings):
             run.compute,
             notebooks[run.name],
             world.homes[run.name],
+            run.machine.memory,
             run=run.mesh.token(),
             settings=Settings(**settings),
             calendar=lambda: 1e9 + now() + skew_s,

@@ -599,6 +599,36 @@ def test_a_reboot_needs_no_operator_if_most_sites_ran_throughout(stack):
     assert ask(machines, "c1", "/v1/studies/unknown")[0] == 503
 
 
+def test_a_revocation_that_a_firewall_hid_from_every_site_outlasts_a_restore_on_an_old_home(stack, study):
+    machines = Machines(stack, ["c1"])
+    publish(study)
+    step("coordinator", "backup", "--home", "c1", "--out", "backup")
+    machines.kill("c1")
+    shutil.copytree("c1", "c1.old")
+    Path("c1/coordinator.toml").write_text('listen = "127.0.1.1"\n')  # the site finds its port closed
+    machines.start("c1")
+    (context := Home(Path("operator")).client_context()).check_hostname = False
+    body = json.dumps({"serials": [Home(Path("bo")).credential().serial]})
+
+    def revoke():
+        connection = http.client.HTTPSConnection("127.0.1.1", machines.port, timeout=30, context=context)
+        with suppress(OSError), closing(connection):
+            connection.request(routes.REVOKE.method, routes.REVOKE.path, body)
+            return connection.getresponse().status == 200
+
+    eventually(revoke)
+    machines.kill("c1")
+    shutil.rmtree("c1")
+    shutil.copytree("c1.old", "c1", ignore=shutil.ignore_patterns("data"))
+    step("coordinator", "restore", "backup", "--home", "c1")
+    machines.start("c1")
+    eventually(lambda: ask(machines, "c1", "/v1/health", member="ada")[0] == 200)
+    time.sleep(HEARING_S)  # in which the site's word would have let it serve
+    assert ask(machines, "c1", "/v1/sites")[0] == 503
+    confirming = "network", "confirm", "--authority", "authority", "--home", "operator"
+    assert "still missing" in step(*confirming, expect=2)
+
+
 def test_a_coordinator_that_lags_gives_no_backup_until_it_has_caught_up(stack, study):
     machines = Machines(stack, ["c1", "c2", "c3"])
     machines.await_coordinators("c1", "c2", "c3")

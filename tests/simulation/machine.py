@@ -24,6 +24,18 @@ def digest_of(content):
     return hashlib.sha256(content).hexdigest()
 
 
+class Memory:
+    """What outlasts a coordinator's process, but not a power cut."""
+
+    seen = None
+
+    def read(self):
+        return self.seen
+
+    def write(self, seen):
+        self.seen = seen
+
+
 class Machine:
     def __init__(self, world, name):
         self.world, self.name, self.run = world, name, None
@@ -38,7 +50,7 @@ class Machine:
         self.disk_s, self.full, self.paused_until = 0.001, False, 0.0
         self.hung = False
         self.wanted, self.veterans, self.leaving = (), (), ()
-        self.listed_in = ""
+        self.listed_in, self.memory = "", Memory()
         self.failing_syncs, self.doubted = set(), Folder()
         self.called_clean = set()
         """Files whose failed sync has been reported. As on Linux, another passes and writes nothing."""
@@ -93,7 +105,7 @@ class Machine:
             self.world.tally["failed commits that came back"] += 1
         self.uncommitted = None
         if power_loss:
-            self.called_clean, self.doubted = set(), Folder()
+            self.called_clean, self.doubted, self.memory = set(), Folder(), Memory()
             for digest in sorted(self.unflushed):
                 if (fate := self.world.random.random()) < 0.5:
                     self.files.pop(digest, None)

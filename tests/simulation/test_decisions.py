@@ -191,22 +191,12 @@ def test_a_site_behind_a_firewall_does_not_vouch_for_a_hospital_whose_disk_went_
     simulate(scenario, 0, sizes=(3,))
 
 
-@pytest.mark.parametrize(
-    "is_refused",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="L1: it looks like closed ports"
-            ),
-        ),
-    ],
-)
-def test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations(is_refused):
+@pytest.mark.parametrize("rebooted", ["", "a", "abc"])
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations(is_refused, rebooted):
     async def revoke(coordinator):
         await coordinator.network.revoke(Revocation(serials=("ab",)), "operator")
-        await coordinator.restores.until_witnessed()
+        await coordinator.restores.remember()
 
     async def scenario(world):
         _, main, _ = await begin(world)
@@ -219,12 +209,33 @@ def test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations(is_refused):
         await asyncio.sleep(1.5)
         await main.call(revoke, 10)
         for coordinator in world.machines.values():
-            coordinator.crash()
+            coordinator.crash(power_loss=coordinator.name in rebooted)
         world.bystander.is_cut_off = False
         await restore_on(world, backup, snapshots)
         await firewall
         await asyncio.sleep(30)
         assert world.pick().run.coordinator.restores.tally() is None
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("rebooted", ["", "a"])
+def test_a_restore_needs_no_operator_only_if_every_coordinators_machine_stayed_on(rebooted):
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        main.start()
+        await main.call(lambda c: c.network.revoke(Revocation(serials=("ab",)), "operator"))
+        await asyncio.sleep(10)
+        backup = world.pick().image()
+        for coordinator in world.machines.values():
+            coordinator.crash(power_loss=coordinator.name in rebooted)
+        await restore(world, backup)
+        await asyncio.sleep(20)
+        restores = world.pick().run.coordinator.restores
+        assert restores.may_serve() == (not rebooted)
+        await main.call(lambda coordinator: coordinator.restores.confirm())
+        await asyncio.sleep(2)
+        assert restores.may_serve() and all(each.memory.seen.revoked for each in world.machines.values())
 
     simulate(scenario, 0, sizes=(3,))
 

@@ -20,8 +20,9 @@ from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
 from fedeffect.coordinator.cluster.envelope_key import keep_fresh, key_pair_of
 from fedeffect.coordinator.cluster.herald import listen_first
-from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder
+from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder, network_name
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
+from fedeffect.coordinator.cluster.machine_memory import MachineMemory
 from fedeffect.coordinator.cluster.renewer import Renewer
 from fedeffect.coordinator.cluster.salvage import salvage
 from fedeffect.coordinator.cluster.seats import KeptSeat
@@ -152,18 +153,20 @@ async def _start(
     stack.callback(statistics.close)
     stack.callback(documents.close)
     statistics.warm()
+    book = AddressBook(home, settings, store)
     coordinator = Coordinator(
         store,
         Workers(store, statistics),
         answer_log,
         HomeDecisions(home),
+        MachineMemory(network_name(home), me.name, lambda: book.network.revision),
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,
         key_pair=key_pair_of(home),
         kept_seat=KeptSeat(home),
     )
-    record, book = HomeRecord(home, coordinator.components), AddressBook(home, settings, store)
+    record = HomeRecord(home, coordinator.components)
     renewer, address = Renewer(home, coordinator), (settings.listen or me.host, me.port)
     await _listen(stack, home, address, coordinator, record, book, renewer, documents)
     return coordinator, record, book, renewer

@@ -7,6 +7,7 @@ from itertools import islice
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper, KeptDecisions
 from fedeffect.coordinator.cluster.gossip import Gossip
 from fedeffect.coordinator.cluster.health import HealthMonitor
+from fedeffect.coordinator.cluster.machine_memory import Memory
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.cluster.seats import KeptSeat, KeyPair, Seats
@@ -44,6 +45,7 @@ class Coordinator:
         compute: Compute,
         answer_log: AnswerLog,
         kept: KeptDecisions,
+        memory: Memory,
         *,
         run: str,
         settings: Settings,
@@ -77,7 +79,7 @@ class Coordinator:
         self.keeper: DecisionKeeper = DecisionKeeper(
             self.components, kept, lambda: self._tell_witnesses(FIRST_WITNESSES)
         )
-        self.restores = Restores(self.components, self.keeper)
+        self.restores = Restores(self.components, self.keeper, memory)
         ledger_cache.roster.on_revocation.append(self._tell_witnesses)
         self.sites = SiteService(self.components, compute, self.keeper, self.restores)
         self.studies = StudyService(self.components, compute)

@@ -50,8 +50,8 @@ RESTORE = "restore/"
 """The name of a doubt that the coordinators raised begins with this."""
 
 UNWITNESSED = (
-    "the restore may have lost a revocation or a site; unless sites that kept watch show that it has not, "
-    "the operator must run `fedeffect network confirm`"
+    "the restore may have lost a revocation or a site; unless the coordinators' machines stayed on and a "
+    "site kept watch, the operator must run `fedeffect network confirm`"
 )
 
 UNCONFIRMED = (

@@ -1,19 +1,20 @@
-"""What a restored network may rely on. No disk can prove that it is current, so the evidence is from sites.
+"""What a restored network may rely on. No disk can prove that it is current, so the evidence is from memory.
 
 Each restore puts a doubt in every site's log, and the network serves nobody. A site that has run throughout
-is a *witness*: its tally says how much the network had. Any witness can show a loss. Given one that kept
-watch, the network serves if no witness had heard of more revocations or sites. A hospital's decisions are
-proved whole only by the memory of the machines that could have made them: its doubt ends if each of those
-has run throughout, and no witness had heard of more decisions.
+is a *witness*: its tally says how much the network had. Any witness can show a loss, but only the memory of
+the machines that could have made a record can prove that there was none. So the network serves if each
+coordinator's machine remembers no other revocation, a site kept watch, and no witness had heard of more
+revocations or sites. A hospital's doubt ends if each of its machines has run throughout, and no witness had
+heard of more decisions.
 Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
 
     restored/ERA                    what the backup and the homes held between them
     restored/ERA/shown/SITE/PLACE   that machine has run throughout, and the network has all of its log
     restored/ERA/shown/SITE/        some other machine of that site has called
     restored/ERA/tally/HASH         what some site had heard before the restore
+    restored/ERA/remembered/NAME    how many revocations there are, with those that its machine remembers
     restored/ERA/heard              enough sites have called to go by their tallies
     restored/ERA/confirmed/COUNT    the authority has given its revocations, knowing of tallies up to so many
-    witness/ERA/COUNT/SITE          the site has heard that there are so many revocations
 """
 
 import asyncio
@@ -24,6 +25,7 @@ import msgspec
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.cluster.eras import MARKS
+from fedeffect.coordinator.cluster.machine_memory import Memory, Seen
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -33,19 +35,17 @@ from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.tasks import SharedRun
 from fedeffect.ledger.timeline import FIRST_ERA
-from fedeffect.wire.decisions import GAP_S, RESTORE, UNWITNESSED, Decision, Exchange, Size, Tally, names
+from fedeffect.wire.decisions import RESTORE, UNWITNESSED, Decision, Exchange, Size, Tally, names
 
 # All are judgements.
 LOOK_S, RETRY_S = 0.5, 0.1
 HEARING_S = 10.0
 """How long a restored network waits for the last sites to call, as one may have heard more than the rest."""
-TELLING_S = GAP_S + 1
-"""How long a revocation's receipt waits for the sites to hear of it."""
 
 EVERY_SITE = "."
 """No site's name. Its log has each doubt, with its time, for the sites that the ledger did not know then."""
 STILL_MISSING = (
-    "A revocation is still missing: the sites had heard of more than this authority knows. Use a later copy "
+    "A revocation is still missing: the network had more than this authority knows. Use a later copy "
     "of it. If there is none, add --accept-loss, check `network members` at once, and revoke again."
 )
 _AGAIN = "/again"
@@ -68,6 +68,7 @@ class _Restored(msgspec.Struct, frozen=True):
     """False if most homes are new, or a member's mark had shown that they were old."""
     forgotten: tuple[str, ...] = ()
     """The sites that the homes knew, and the backup did not."""
+    coordinators: tuple[str, ...] = ()
 
     def is_behind(self, tally: Tally) -> bool:
         return tally.decisions > self.decisions if tally.era == self.eras[-1] else tally.era not in self.eras
@@ -80,12 +81,13 @@ class _Evidence(NamedTuple):
     """The revocations and the list of sites are, by all that it has heard so far."""
     is_final: bool = False
     revocations: int = 0
-    """The most that any witness had heard of."""
+    """The most that any witness or coordinator had heard of."""
     lists_every_site: bool = False
 
 
 class Restores:
-    def __init__(self, components: Components, keeper: DecisionKeeper) -> None:
+    def __init__(self, components: Components, keeper: DecisionKeeper, memory: Memory) -> None:
+        self._memory, self._seen = memory, memory.read()
         self._components, self._keeper, self._ledger = components, keeper, components.ledger
         self._ledger_cache, self._roster = components.ledger_cache, components.ledger_cache.roster
         self._era, self._settled_at = "", 0.0
@@ -100,6 +102,7 @@ class Restores:
             try:
                 if self._era != self._ledger.era:
                     await self._settle()
+                self._remember()
                 await self._review()
                 await self._keeper.save()
                 await asyncio.sleep(LOOK_S)
@@ -143,8 +146,6 @@ class Restores:
     async def hear(self, site: str, exchange: Exchange) -> None:
         """Notes what an exchange shows, once its entries are in the ledger."""
         news, tally = {}, exchange.tally
-        if tally and tally.era == self._era and tally.revocations:
-            news[f"{records.WITNESSES}{self._era}/{tally.revocations}/{site}"] = b""
         if self._restored and tally and tally.era != self._era:
             news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
         if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
@@ -170,14 +171,19 @@ class Restores:
             await self._list(enrolled)
         await self._write(self._key(f"confirmed/{heard}"))
 
-    async def until_witnessed(self) -> None:
-        """Waits until every site has heard of every revocation, or has lost its watch."""
-        prefix, give_up_at = f"{records.WITNESSES}{self._era}/{len(self._roster.revoked)}/", now() + TELLING_S
-        while now() < give_up_at:
-            aware = {key.removeprefix(prefix) for key in (await self._ledger_cache.sync()).keys(prefix)}
-            if aware >= self._roster.machines.keys():
-                return
-            await asyncio.sleep(RETRY_S)
+    async def remember(self) -> None:
+        """A revocation's receipt waits for this."""
+        await self._ledger_cache.sync()
+        self._remember()
+
+    def _remember(self) -> None:
+        """Disks that may be old add to a memory, but begin none."""
+        is_current = self.may_serve() and not self._ledger_cache.may_be_old()
+        if is_current and not (self._seen and self._seen.era == self._era):
+            self._seen = Seen(self._era, frozenset())
+        if self._seen:
+            self._seen = Seen(self._seen.era, self._seen.revoked | self._roster.revoked)
+            self._memory.write(self._seen)
 
     async def _settle(self) -> None:
         era = await self._keeper.restate()
@@ -190,6 +196,9 @@ class Restores:
             await self._keeper.enter(EVERY_SITE, [Decision(kind="era", name=era, number=number)])
         # The record is empty if an earlier release settled this restore.
         self._restored = msgspec.json.decode(value, type=_Restored) if value else None
+        if self._restored and self._seen and self._seen.era != era:
+            key = f"{records.RESTORED}{era}/remembered/{self._ledger.mesh.name}"
+            await self._write(key, b"%d" % len(self._seen.revoked | self._roster.revoked))
         self._era, self._settled_at = era, now()
         self.has_settled.set()
 
@@ -201,7 +210,9 @@ class Restores:
         await self._doubt(RESTORE + era, {EVERY_SITE, *roster.sites, *roster.logs, *roster.turn_seen_at})
         forgotten = tuple(sorted(roster.machines.keys() - roster.sites.keys()))
         await self._list(forgotten)
-        restored = _Restored(eras, decisions, are_homes_kept and not went_back, forgotten)
+        restored = _Restored(
+            eras, decisions, are_homes_kept and not went_back, forgotten, self._ledger.mesh.voters
+        )
         return await self._write(records.RESTORED + era, msgspec.json.encode(restored))
 
     async def _list(self, sites: Collection[str]) -> None:
@@ -220,11 +231,14 @@ class Restores:
         view, revocations = self._ledger_cache.view, len(self._roster.revoked)
         if self._read.as_of != (case := (self._era, view.position, revocations)):
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
-            heard = max((each.revocations for each in tallies), default=0)
+            remembered = dict(view.scan(prefix := self._key("remembered/")))
+            heard = max([0, *(each.revocations for each in tallies), *map(int, remembered.values())])
             confirmed = [int(key.rpartition("/")[2]) for key in view.keys(self._key("confirmed/"))]
             sites = max((each.sites for each in tallies), default=0)
             lists_every_site = self._is_watched() and sites <= len(self._roster.machines)
-            is_whole = bool(confirmed or lists_every_site) and heard <= max([revocations, *confirmed])
+            coordinators = self._restored.coordinators if self._restored else ()
+            is_proved = lists_every_site and all(prefix + name in remembered for name in coordinators)
+            is_whole = bool(confirmed or is_proved) and heard <= max([revocations, *confirmed])
             is_final = bool(confirmed) or self._has("heard")
             self._read = _Evidence(case, tuple(tallies), is_whole, is_final, heard, lists_every_site)
         return self._read

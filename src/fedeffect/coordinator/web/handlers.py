@@ -242,7 +242,7 @@ class Handlers:
             await call.body(network_api.Revocation), call.caller.name, call.held.issuer
         )
         await self._record.save()
-        await self._restores.until_witnessed()
+        await self._restores.remember()
 
     async def _confirm(self, call: Call) -> None:
         await self._record.take(word := await call.body(network_api.Confirmation))

@@ -24,7 +24,6 @@ class Machine:
         self.has_been_in_step = False
         """Whether this run has seen the network's whole log. Any entry that comes later is news to all."""
         self._tally: Tally | None = None
-        self._revocations_shown = 0
         self.watch = Watch()
         self._starts: dict[str, bool] = {}
         """The network's era and fork, and whether it watched each begin."""
@@ -77,9 +76,6 @@ class Machine:
             self._witnessed.update(entry.name for entry in reply.entries if entry.kind == "removal")
         self._network_holds = frozenset(reply.holds)
         self._is_starting &= book.is_withdrawn
-        self._revocations_shown = (
-            self._tally.revocations if self._tally and self._tally.era == reply.era else 0
-        )
         self._witness(reply.tally)
         self._keep_watch(reply, now)
         if reply.lease.log == book.log.digest and now <= asked_at + BREAK_S and not self._owes_watch:
@@ -98,8 +94,7 @@ class Machine:
         if not is_restored:
             self._witness(work.tally)
         self._keep_watch(work, now)
-        is_owed = work.tally is not None and work.tally.revocations > self._revocations_shown
-        if work.lease != self.lease or work.vacant or is_restored or is_owed or self._owes_watch:
+        if work.lease != self.lease or work.vacant or is_restored or self._owes_watch:
             self.lease = None
 
     def refused(self) -> None:
