@@ -27,6 +27,8 @@ class Link:
     bytes_a_second: float = math.inf
     loss: float = 0.0
     is_cut: bool = False
+    window: int = 0
+    """The chunks of 64 KiB that a connection may have in flight, as TCP would limit them. 0 is no limit."""
 
 
 class Links:
@@ -58,7 +60,7 @@ class Links:
         return None
 
     async def _carry(self, ends, is_inward, reader, writer):
-        flight = asyncio.Queue()
+        flight = asyncio.Queue(self.usual.window)
 
         def faulty():
             return next((name for name in ends if name in self.faulty), None)
@@ -85,7 +87,7 @@ class Links:
                 stall_s = 0.0
                 while self._random.random() < link.loss:
                     stall_s = 2 * stall_s + RESEND_S
-                flight.put_nowait((self._free_at[way] + link.one_way_s + stall_s, data))
+                await flight.put((self._free_at[way] + link.one_way_s + stall_s, data))
                 if not data:
                     return
 

@@ -1,7 +1,9 @@
 """Copies an epoch's initial records and their files into a sealed store, so that its replica may vote."""
 
+import asyncio
 import math
 from collections.abc import Callable, Collection, Sequence
+from itertools import islice
 
 from fedeffect.ledger.copies import BATCH, Copies
 from fedeffect.ledger.epoch import Epoch
@@ -10,11 +12,13 @@ from fedeffect.ledger.mesh import Mesh
 from fedeffect.ledger.record import BUCKETS, RELEASE, Record
 from fedeffect.ledger.seams import Disk, Request
 from fedeffect.ledger.store import Origin, Store
-from fedeffect.ledger.tasks import pages
+from fedeffect.ledger.tasks import for_each, pages
 from fedeffect.ledger.term import fetch
 from fedeffect.ledger.timeline import era_of, leads_to, loss_prefixes
 
 BUCKETS_A_PAGE = 16  # by judgement: fewer round trips, against the size of each reply
+LANES, BATCH_S = 3, 1.0
+"""Downloads from each peer at once, and how long one should take (journal/catching-up.md)."""
 KEPT = (
     "their ledger has lost records that it had acknowledged, so this data folder keeps its own; put their "
     "latest disks back too, or back this one up and restore that"
@@ -36,34 +40,39 @@ class Index(Request[dict[str, bytes]], frozen=True):
 
 
 class CatchUp:
-    """One attempt to catch up. It copies from the `donors`: the epoch's sources, or any one member that has
-    installed the epoch."""
+    """One attempt to catch up. It copies records from the `donors`: the epoch's sources, or any one member
+    that has installed the epoch. Files come from all such members."""
 
     def __init__(
         self, epoch: Epoch, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies
     ) -> None:
         self._nonce, self._donors = epoch.nonce, donors
+        self._clock = asyncio.get_running_loop().time
         self._origin = Origin(epoch.timeline, len(epoch.voters), voters=epoch.voters, seals=())
         self._mesh, self._store, self._disk, self._copies = mesh, store, disk, copies
         self._drop: list[str] = []
         self._add: list[bytes] = []
+        self._needed: dict[str, None] = {}
         self._lost: list[str] = []
         self._losses: set[str] = set()
         """The keys, new to this store, that report a loss or take one back."""
         self._prefixes = loss_prefixes(era_of(epoch.timeline))
-        self.installing = False
+        self.installing, self.progress = False, ""
         self.first_dropped = math.inf
         """The position of the earliest record that the install takes away. If it leaves a history, that is
         the first, since whatever was counted there is wrong too."""
 
-    async def run(self, note_progress: Callable[[], None]) -> None:
+    async def run(self, note_progress: Callable[[], None], peers: Sequence[str]) -> None:
         await self._copies.spare()
         theirs = await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         ours = await self._disk(self._store.first_sums, self._nonce)
         note_progress()
-        for buckets in pages(_differing(ours, theirs.values()), BUCKETS_A_PAGE):
+        differing = [*pages(_differing(ours, theirs.values()), BUCKETS_A_PAGE)]
+        for done, buckets in enumerate(differing):
+            self.progress = f"it has {done / len(differing):.0%} of the records that it lacked"
             await self._copy_buckets(buckets)
-        await self._copy_files([d for d in self._copies.wanted if self._store.rows.pinned(d)])
+        self._needed.update((d, None) for d in self._copies.wanted if self._store.rows.pinned(d))
+        await self._copy_files(peers or self._donors)
         if self._lost:  # a donor that has restarted since may have denied a file that it once held
             await self._mesh.ask_all(self._donors, BucketHashes(self._nonce))
         self._copies.wanted.update(dict.fromkeys(self._lost))
@@ -100,15 +109,33 @@ class CatchUp:
                 records.update((record.key, record) for record in page)
         revived = (self._store.rows.record(key[1:]) for key in drop if key.startswith(RELEASE))
         needing: list[Record] = [*records.values(), *filter(None, revived)]
-        await self._copy_files([d for r in needing for d in r.needs(released=RELEASE + r.key in want)])
+        self._needed.update((d, None) for r in needing for d in r.needs(released=RELEASE + r.key in want))
 
-    async def _copy_files(self, digests: Sequence[str]) -> None:
-        """Skips a file that no donor has: it was released or destroyed, so waiting would not help."""
-        for batch in pages([*dict.fromkeys(digests)], BATCH):
-            for digest, denied_by in (await self._copies.secure(batch, self._donors)).items():
-                if not denied_by.issuperset(self._donors):
-                    raise Unavailable(f"cannot fetch the file {digest}")
-                self._lost.append(digest)
+    async def _copy_files(self, peers: Sequence[str]) -> None:
+        """Each peer takes more as it finishes, so a slow one gets few. A file that no donor has is skipped:
+        it was released or destroyed, so waiting would not help."""
+        secured, began = self._copies.caught_up_with, self._clock()
+        lacking = [digest for digest in self._needed if digest not in secured]
+        queue, done = iter(lacking), 0
+
+        async def lane(peer: str) -> None:
+            nonlocal done
+            size = 1
+            while batch := [*islice(queue, size)]:
+                asked_at = self._clock()
+                denials = await self._copies.secure(batch, [peer, *self._donors])
+                secured.update(digest for digest in batch if digest not in denials)
+                for digest, denied_by in denials.items():
+                    if not denied_by.issuperset(self._donors):
+                        raise Unavailable(f"cannot fetch the file {digest}")
+                    self._lost.append(digest)
+                size = min(2 * size, BATCH) if self._clock() < asked_at + BATCH_S else max(size // 2, 1)
+                done += len(batch)
+                left, total = len(lacking) - done, len(self._needed)
+                minutes = math.ceil(left * (self._clock() - began) / done / 60)
+                self.progress = f"it has {total - left:,} of {total:,} files, and needs about {minutes:,} min"
+
+        await for_each([*peers] * LANES, lane, len(peers) * LANES)
 
 
 def _differing(ours: bytes, theirs: Collection[bytes]) -> list[int]:

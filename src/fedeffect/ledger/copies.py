@@ -52,6 +52,8 @@ class Copies:
         self._mesh, self.files, self._rows, self._heard = mesh, files, rows, heard
         self.wanted: dict[str, None] = {}
         """Files that our records name, and that we may lack or may not have synced."""
+        self.caught_up_with: set[str] = set()
+        """Files that were secured for the next install. Nothing is collected before that."""
         self._maybe_unneeded: set[str] = set()
         self._first_survey: asyncio.Task[None] | None = None
         self._marked: set[str] = set()
@@ -173,6 +175,7 @@ class Copies:
     def note_install(self) -> None:
         """Whatever was held for an earlier epoch is now named by a record, or never will be."""
         self._holds.clear()
+        self.caught_up_with.clear()
 
     def note_records(self, records: Iterable[Record]) -> None:
         secured = {

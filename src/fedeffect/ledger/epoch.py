@@ -109,6 +109,8 @@ class Heartbeat(Struct, frozen=True):
     """The replicas that it has been told should vote."""
     hung: bool = False
     """Its disk has not answered for a while."""
+    progress: str = ""
+    """How far it has got with catching up."""
 
     def caught_up_in(self, epoch: Epoch) -> bool:
         return self.able and self.epoch == epoch and self.standing.installed == epoch.number

@@ -1,7 +1,7 @@
 """What the ledger offers a coordinator: write-once records and content-addressed files."""
 
 from collections.abc import AsyncIterable, Collection, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn, Protocol
 
@@ -32,6 +32,8 @@ class ReplicaStatus:
     """The name under which its ledger was first started. Empty on a blank disk."""
     fault: str | None = None
     """What is wrong with its disk. It may be serving, but could not stand in for another."""
+    catching_up: Mapping[str, str] = field(default_factory=dict)
+    """How far each of the others has got, if it is catching up."""
 
 
 class View(Protocol):

@@ -78,6 +78,7 @@ class Membership:
         self.heard: dict[str, Heartbeat] = {}
         self.epoch: Epoch | None = None
         self.able = self.hung = False
+        self.progress = ""
         self.held = False
         """It proposes no epoch while this is set."""
         self._started_at = self._clock()
@@ -109,7 +110,16 @@ class Membership:
         standing, position = self._store.standing(), self._store.rows.position()
         busy, heard, wanted = self._busy > 0, (*self.heard,), self._mesh.wanted
         return Heartbeat(
-            standing, self.epoch, self.able, self.alive(), busy, heard, position, wanted, self.hung
+            standing,
+            self.epoch,
+            self.able,
+            self.alive(),
+            busy,
+            heard,
+            position,
+            wanted,
+            self.hung,
+            self.progress,
         )
 
     def standings(self) -> dict[str, Standing]:

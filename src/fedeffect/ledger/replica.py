@@ -39,6 +39,7 @@ PATIENCE_S = 4.0
 RETRY_S = 0.02
 EXAMINE_S, HUNG_S = 1.0, 3.0
 """How often the disk is examined, and how long that may take."""
+REPORT_S = 10.0
 DECISIONS_AT_ONCE = 8
 """With no limit, a thousand at once would all be late (journal/coordinator-speed.md)."""
 DIFFERENT = "hold different histories; move away those that are wrong, and start their coordinators again"
@@ -63,7 +64,7 @@ class Replica:
         self._shown = 0
         self.has_retracted = False
         self._term: Term | None = None
-        self._served_at = -float("inf")
+        self._served_at = self._report_at = -float("inf")
         self._news = asyncio.Event()
         mesh.serve(BucketHashes, lambda ask: disk(store.first_sums, ask.nonce))
         mesh.serve(Index, lambda ask: disk(store.first_index, ask.nonce, ask.buckets))
@@ -149,9 +150,13 @@ class Replica:
         self.store.check_sealed(epoch.nonce)
         donors = [self.mesh.random.choice(caught_up())] if caught_up() else epoch.sources
         work = CatchUp(epoch, donors, self.mesh, self.store, self._disk, self.copies)
-        attempt = self.mesh.tasks.spawn(work.run(note_progress))
+        attempt = self.mesh.tasks.spawn(work.run(note_progress, caught_up()))
         try:
             while not (await asyncio.wait([attempt], timeout=BEAT_S))[0]:
+                if work.progress and self._clock() > self._report_at:
+                    log.info("catching up: %s", work.progress)
+                    self._report_at = self._clock() + REPORT_S
+                membership.progress = work.progress
                 if work.installing:
                     continue
                 if not {*donors} <= {self.mesh.name, *membership.heard}:
@@ -165,6 +170,7 @@ class Replica:
             return False
         finally:
             attempt.cancel()
+            membership.progress = ""
             if work.first_dropped <= self._shown:
                 self.has_retracted = True
                 self._news.set()
@@ -267,9 +273,9 @@ class Replica:
         reason = None if serving else self._trouble()
         fault = self._disk_fault
         network = "".join(self.store.origin.timeline[:1])
-        return ReplicaStatus(
-            self.mesh.name, self.mesh.voters, serving, self.store.installed, reason, write_s, network, fault
-        )
+        behind = {name: each.progress for name, each in self.membership.heard.items() if each.progress}
+        name, voters, installed = self.mesh.name, self.mesh.voters, self.store.installed
+        return ReplicaStatus(name, voters, serving, installed, reason, write_s, network, fault, behind)
 
     def _trouble(self) -> str:
         mesh, standings, awaited = self.mesh, self.membership.standings(), self.membership.awaited()
@@ -291,13 +297,14 @@ class Replica:
             return f"its data folder and that of {', '.join(self._rivals)} {DIFFERENT}"
         if mesh.name not in mesh.wanted:
             return "it has been taken out of the network; stop it"
-        if mesh.name not in mesh.voters:
+        if mesh.name not in mesh.voters and not self.membership.progress:
             return "it has caught up, and will vote once every new coordinator has"
         if len(standings.keys() & {*mesh.voters}) < mesh.majority:
             return f"no majority of coordinators answers; waiting for {silent}"
         if self.membership.alive() or rules.sources(standings, awaited, wanted=mesh.wanted):
             cause = f", which has failed so far: {self._catch_up_fault}" if self._catch_up_fault else ""
-            return f"catching up with the other coordinators{cause}"
+            progress = f"; {self.membership.progress}" if self.membership.progress else ""
+            return f"catching up with the other coordinators{progress or cause}"
         if silent:
             return f"a majority has restarted, and a restarted disk may be old; waiting for {silent}"
         if sum(standing.installed > 0 for standing in standings.values()) >= mesh.majority:

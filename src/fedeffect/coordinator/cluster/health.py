@@ -124,6 +124,8 @@ class HealthMonitor:
                 f"Do not restart {' or '.join(heard)} unless you must. If one crashes, the network stops "
                 f"until you have started or replaced {' and '.join(missing)}."
             )
+        for name, progress in sorted(self._ledger.status().catching_up.items()):
+            yield f"Coordinator {name} is catching up: {progress}."
         for name, (_, report) in sorted(self._reports.items()):
             if report.warning:
                 yield f"Coordinator {name} {report.warning}."
