@@ -62,7 +62,7 @@ async def run(folder, replicas, files, size, narrow, rate, fault):
         links.faulty.update({node.config.name: Link(0.02, rate) for node in narrowed})
 
         async def catch_up():
-            began = time.monotonic()
+            began, links.carried = time.monotonic(), 0
             empty.start()
             while fault and count(empty) < files / 2:
                 await asyncio.sleep(0.2)
@@ -77,6 +77,7 @@ async def run(folder, replicas, files, size, narrow, rate, fault):
             assert count(empty) == files
             took_s, least_s = time.monotonic() - began, files * size / rate / len(narrowed)
             print(f"served after {took_s:.1f} s, where the links need {least_s:.1f} s", end="; ")
+            print(f"they carried {links.carried / (files * size):.2f} times the files", end="; ")
 
         read_s, write_s = await longest_waits(peers[0], catch_up, 0)
         print(f"a peer's longest read took {read_s:.2f} s, and write {write_s:.2f} s")

@@ -1,9 +1,9 @@
 import pytest
 
 from fedeffect.coordinator.cluster import machine_memory
-from fedeffect.coordinator.cluster.machine_memory import MachineMemory, Seen
+from fedeffect.coordinator.cluster.machine_memory import MachineMemory
 
-SEEN = Seen("era", frozenset({"a1", "b2"}))
+SEEN = frozenset({"a1", "b2"})
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def test_one_that_cannot_be_brought_up_to_date_vouches_for_nothing(memory, monke
 
     with monkeypatch.context() as meanwhile:
         meanwhile.setattr(machine_memory, "write_file", full)
-        memory.write(later := Seen("era", SEEN.revoked | {"c3"}))
+        memory.write(later := SEEN | {"c3"})
     assert of().read() is None
     memory.write(later)
     assert of().read() == later

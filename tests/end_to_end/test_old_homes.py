@@ -78,6 +78,7 @@ def publish(study):
 def test_a_home_from_when_it_was_alone_denies_nothing_and_rejoins(stack, study):
     machines = Machines(stack, ["c1"])
     copy_home(machines, "c1")
+    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
     grow(machines, "c2", "c3")
     machines.await_coordinators("c1", "c2", "c3")
     path, statuses = publish(study), set()
@@ -145,6 +146,7 @@ def test_a_home_from_when_it_was_alone_takes_no_write_from_a_member_who_has_seen
     machines = Machines(stack, ["c1"])
     machines.kill("county")
     copy_home(machines, "c1")
+    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
     grow(machines, "c2", "c3")
     machines.await_coordinators("c1", "c2", "c3")
     step("status", "--home", "bo")
@@ -168,6 +170,7 @@ def test_an_old_home_hears_coordinators_that_it_had_removed_and_that_have_enroll
         machines.kill(name)
         shutil.rmtree(name)
     copy_home(machines, "c1")
+    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
     grow(machines, "c2", "c3")
     machines.await_coordinators("c1", "c2", "c3")
     Path("c1.old/network.toml").touch()  # as a plain copy would leave it
@@ -514,6 +517,7 @@ def test_a_newcomers_foreign_folder_does_not_stop_a_lone_coordinator_under_a_new
     machines = Machines(stack, ["c1"])
     machines.kill("county")
     replace_authority(machines, "c1")
+    eventually(lambda: ask(machines, "c1", "/v1/health")[0] == 200)
     machines.follow("fedeffect network grow c2=c2.example.org --authority authority --home operator")
     shutil.copytree("staging/c2/data", enrol(Path(), "coordinator", "c2") / "data")
     machines.start("c2")
@@ -599,7 +603,8 @@ def test_a_reboot_needs_no_operator_if_most_sites_ran_throughout(stack):
     assert ask(machines, "c1", "/v1/studies/unknown")[0] == 503
 
 
-def test_a_revocation_that_a_firewall_hid_from_every_site_outlasts_a_restore_on_an_old_home(stack, study):
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_revocation_that_a_firewall_hid_from_every_site_outlasts_an_old_home(stack, study, reboots):
     machines = Machines(stack, ["c1"])
     publish(study)
     step("coordinator", "backup", "--home", "c1", "--out", "backup")
@@ -618,15 +623,16 @@ def test_a_revocation_that_a_firewall_hid_from_every_site_outlasts_a_restore_on_
 
     eventually(revoke)
     machines.kill("c1")
+    if reboots:
+        machines.reboot("c1")
     shutil.rmtree("c1")
     shutil.copytree("c1.old", "c1", ignore=shutil.ignore_patterns("data"))
     step("coordinator", "restore", "backup", "--home", "c1")
     machines.start("c1")
     eventually(lambda: ask(machines, "c1", "/v1/health", member="ada")[0] == 200)
     time.sleep(HEARING_S)  # in which the site's word would have let it serve
-    assert ask(machines, "c1", "/v1/sites")[0] == 503
-    confirming = "network", "confirm", "--authority", "authority", "--home", "operator"
-    assert "still missing" in step(*confirming, expect=2)
+    assert ask(machines, "c1", "/v1/sites")[0] == (503 if reboots else 403)
+    assert reboots or eventually(lambda: ask(machines, "c1", "/v1/sites", member="ada")[0] == 200)
 
 
 def test_a_coordinator_that_lags_gives_no_backup_until_it_has_caught_up(stack, study):

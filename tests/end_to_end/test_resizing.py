@@ -16,6 +16,8 @@ import pytest
 from fedeffect.cli.exits import Failure
 from fedeffect.cli.network import shrink
 from fedeffect.client import Client
+from fedeffect.coordinator.cluster.home_record import network_name
+from fedeffect.coordinator.cluster.machine_memory import MachineMemory
 from fedeffect.identity.home import Home
 from fedeffect.local.ports import Ports
 from fedeffect.wire import routes
@@ -60,6 +62,10 @@ class Machines:
     def kill(self, name):
         self.running[name].kill()
         self.running.pop(name).wait()
+
+    def reboot(self, name):
+        """A stopped coordinator's machine loses its memory."""
+        MachineMemory(network_name(Home(Path(name))), name, int).path.unlink(missing_ok=True)
 
     def follow(self, script, expect=0):
         for host, address in HOSTS.items():

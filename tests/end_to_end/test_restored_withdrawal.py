@@ -129,6 +129,7 @@ def test_nobody_is_served_after_a_restore_that_has_lost_a_revocation_until_the_a
         machines.kill("county")
     machines.follow("fedeffect network revoke analyst ada --authority authority --home operator")
     machines.kill("c1")
+    machines.reboot("c1")
     for lost in ("c1/data", "c1/record/revoked"):
         shutil.rmtree(lost)
     machines.follow("fedeffect coordinator restore monday --home c1")

@@ -35,7 +35,7 @@ class Links:
     """`pids` gives each machine's process, by its name."""
 
     def __init__(self, pids, usual, behind):
-        self._behind = behind
+        self._behind, self.carried = behind, 0
         self._pids, self.usual, self.faulty = pids, usual, {}
         self._random, self._free_at = random.Random(0), defaultdict(float)
 
@@ -84,6 +84,7 @@ class Links:
                     (faulty(), is_inward == (faulty() == ends[0])),
                 )
                 self._free_at[way] = max(self._free_at[way], monotonic()) + len(data) / link.bytes_a_second
+                self.carried += len(data)
                 stall_s = 0.0
                 while self._random.random() < link.loss:
                     stall_s = 2 * stall_s + RESEND_S

@@ -214,7 +214,9 @@ def test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations(is_refused, 
         await restore_on(world, backup, snapshots)
         await firewall
         await asyncio.sleep(30)
-        assert world.pick().run.coordinator.restores.tally() is None
+        for coordinator in (machine.run.coordinator for machine in world.machines.values()):
+            assert (coordinator.restores.tally() is None) == bool(rebooted)
+            assert rebooted or coordinator.components.ledger_cache.roster.revoked == {"ab"}
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -235,7 +237,7 @@ def test_a_restore_needs_no_operator_only_if_every_coordinators_machine_stayed_o
         assert restores.may_serve() == (not rebooted)
         await main.call(lambda coordinator: coordinator.restores.confirm())
         await asyncio.sleep(2)
-        assert restores.may_serve() and all(each.memory.seen.revoked for each in world.machines.values())
+        assert restores.may_serve() and all(each.memory.seen for each in world.machines.values())
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -450,6 +452,8 @@ def test_an_authority_that_lacks_a_revocation_does_not_overrule_the_sites_unaske
         backup = world.pick().image()
         await main.call(lambda c: c.network.revoke(Revocation(serials=("ab",)), "operator"))
         await asyncio.sleep(3)
+        for coordinator in world.machines.values():
+            coordinator.crash(power_loss=True)
         await restore(world, backup)
         await asyncio.sleep(3)
         with pytest.raises(Denied, match="still missing"):

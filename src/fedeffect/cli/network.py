@@ -185,7 +185,7 @@ def revoke(role: Role, name: str, authority: Path, home: Path, reason: str) -> N
 @network.command()
 @_authority
 @_operator
-@click.option("--accept-loss", is_flag=True, help="Serve though a revocation is known to be missing.")
+@click.option("--accept-loss", is_flag=True, help="Serve though the sites show that a revocation is missing.")
 def confirm(authority: Path, home: Path, accept_loss: bool) -> None:
     """After a restore, give the network the authority's revocations and sites, and let it serve."""
     _require_its_own(own := Authority(authority), home)

@@ -10,6 +10,7 @@ import asyncio
 import hashlib
 import logging
 import math
+from collections.abc import Set
 from pathlib import Path
 
 from msgspec import json
@@ -113,6 +114,16 @@ def _networks(home: Home) -> Path:
     return home.path / "record" / "networks"
 
 
+async def revoke_again(store: ledger.Ledger, marks: Set[str]) -> None:
+    """Tells the other coordinators of revocations that the ledger has lost."""
+    listed = (json.decode(value, type=Revocation) for _, value in await store.scan(records.REVOKED))
+    lost = sorted({*marks}.difference(*(marks_of(each.serials + each.members) for each in listed)))
+    for serials in pages(lost, SERIALS_A_RECORD):
+        value = records.encode(Revocation.of(serials, records.RESTATED))
+        await store.create(records.REVOKED + sha256(value), value)
+        log.warning("revoked again", extra={"serials": serials})
+
+
 class HomeRecord:
     """Keeps the home's revocations in step with the ledger's. They apply at once."""
 
@@ -126,7 +137,7 @@ class HomeRecord:
         await self._ledger.ready()
         while True:
             try:
-                await self._revoke_again(self._saved)
+                await revoke_again(self._ledger, self._saved)
                 self._restated_at = min(self._restated_at, now())
                 self.restated.set()
                 await self._ledger_cache.sync()
@@ -172,19 +183,8 @@ class HomeRecord:
         root = pki.to_der(read_certificate(self._home.keys / "members.pem"))
         if word.era != self._ledger.era or not pki.is_signed_by(word.signed, word.signature, root):
             raise Denied(403, "The network's authority has not signed this confirmation for this restore.")
-        await self._revoke_again({*word.revoked})
+        await revoke_again(self._ledger, {*word.revoked})
         await self.save()
-
-    async def _revoke_again(self, marks: set[str]) -> None:
-        """Tells the other coordinators of revocations that a restored ledger has lost."""
-        listed = (
-            json.decode(v, type=network_api.Revocation) for _, v in await self._ledger.scan(records.REVOKED)
-        )
-        lost = sorted(marks.difference(*(marks_of(each.serials + each.members) for each in listed)))
-        for serials in pages(lost, SERIALS_A_RECORD):
-            value = records.encode(Revocation.of(serials, records.RESTATED))
-            await self._ledger.create(records.REVOKED + sha256(value), value)
-            log.warning("revoked again", extra={"serials": serials})
 
     def _first_study(self) -> bytes | None:
         order = self._ledger_cache.beyond(FIRST, 1)

@@ -8,7 +8,7 @@ import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from msgspec import DecodeError, json
 
@@ -17,15 +17,10 @@ from fedeffect.identity.home import write_file
 SHARED_MEMORY = Path("/dev/shm")
 
 
-class Seen(NamedTuple):
-    era: str
-    revoked: frozenset[str]
-
-
 class Memory(Protocol):
-    def read(self) -> Seen | None: ...
+    def read(self) -> frozenset[str] | None: ...
 
-    def write(self, seen: Seen) -> None: ...
+    def write(self, revoked: frozenset[str]) -> None: ...
 
 
 class MachineMemory:
@@ -35,19 +30,19 @@ class MachineMemory:
         self.path = SHARED_MEMORY / f"fedeffect-{os.getuid()}" / f"{network}.{name.encode().hex()[:200]}"
         self._revision, self._written = revision, b""
 
-    def read(self) -> Seen | None:
+    def read(self) -> frozenset[str] | None:
         """A home from before a change of coordinators lacks some who may have taken a revocation."""
         with suppress(OSError, DecodeError):
             self._check_private()
-            revision, seen = json.decode(self.path.read_bytes(), type=tuple[int, Seen])
+            revision, revoked = json.decode(self.path.read_bytes(), type=tuple[int, frozenset[str]])
             if revision <= self._revision():
-                return seen
+                return revoked
             self.path.unlink()
         return None
 
-    def write(self, seen: Seen) -> None:
+    def write(self, revoked: frozenset[str]) -> None:
         """If that fails, the last one goes too, since it would now vouch for too little."""
-        if (content := json.encode((self._revision(), seen), order="deterministic")) == self._written:
+        if (content := json.encode((self._revision(), revoked), order="deterministic")) == self._written:
             return
         with suppress(OSError):
             self.path.parent.mkdir(mode=0o700, exist_ok=True)

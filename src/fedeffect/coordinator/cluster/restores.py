@@ -3,7 +3,7 @@
 Each restore puts a doubt in every site's log, and the network serves nobody. A site that has run throughout
 is a *witness*: its tally says how much the network had. Any witness can show a loss, but only the memory of
 the machines that could have made a record can prove that there was none. So the network serves if each
-coordinator's machine remembers no other revocation, a site kept watch, and no witness had heard of more
+coordinator's machine has given back the revocations, a site kept watch, and no witness had heard of more
 revocations or sites. A hospital's doubt ends if each of its machines has run throughout, and no witness had
 heard of more decisions.
 Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
@@ -12,7 +12,7 @@ Whatever is not settled so waits for a person. journal/witnessed-restores.md has
     restored/ERA/shown/SITE/PLACE   that machine has run throughout, and the network has all of its log
     restored/ERA/shown/SITE/        some other machine of that site has called
     restored/ERA/tally/HASH         what some site had heard before the restore
-    restored/ERA/remembered/NAME    how many revocations there are, with those that its machine remembers
+    restored/ERA/remembered/NAME    the ledger has every revocation that this coordinator's machine remembers
     restored/ERA/heard              enough sites have called to go by their tallies
     restored/ERA/confirmed/COUNT    the authority has given its revocations, knowing of tallies up to so many
 """
@@ -25,7 +25,8 @@ import msgspec
 
 from fedeffect.coordinator.cluster.decision_keeper import DecisionKeeper
 from fedeffect.coordinator.cluster.eras import MARKS
-from fedeffect.coordinator.cluster.machine_memory import Memory, Seen
+from fedeffect.coordinator.cluster.home_record import revoke_again
+from fedeffect.coordinator.cluster.machine_memory import Memory
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
@@ -45,7 +46,7 @@ HEARING_S = 10.0
 EVERY_SITE = "."
 """No site's name. Its log has each doubt, with its time, for the sites that the ledger did not know then."""
 STILL_MISSING = (
-    "A revocation is still missing: the network had more than this authority knows. Use a later copy "
+    "A revocation is still missing: the sites had heard of more than this authority knows. Use a later copy "
     "of it. If there is none, add --accept-loss, check `network members` at once, and revoke again."
 )
 _AGAIN = "/again"
@@ -81,7 +82,7 @@ class _Evidence(NamedTuple):
     """The revocations and the list of sites are, by all that it has heard so far."""
     is_final: bool = False
     revocations: int = 0
-    """The most that any witness or coordinator had heard of."""
+    """The most that any witness had heard of."""
     lists_every_site: bool = False
 
 
@@ -90,6 +91,7 @@ class Restores:
         self._memory, self._seen = memory, memory.read()
         self._components, self._keeper, self._ledger = components, keeper, components.ledger
         self._ledger_cache, self._roster = components.ledger_cache, components.ledger_cache.roster
+        self._roster.revoked.update(self._seen or ())
         self._era, self._settled_at = "", 0.0
         self._restored: _Restored | None = None
         self._read = _Evidence()
@@ -178,11 +180,8 @@ class Restores:
 
     def _remember(self) -> None:
         """Disks that may be old add to a memory, but begin none."""
-        is_current = self.may_serve() and not self._ledger_cache.may_be_old()
-        if is_current and not (self._seen and self._seen.era == self._era):
-            self._seen = Seen(self._era, frozenset())
-        if self._seen:
-            self._seen = Seen(self._seen.era, self._seen.revoked | self._roster.revoked)
+        if self._seen is not None or (self.may_serve() and not self._ledger_cache.may_be_old()):
+            self._seen = frozenset(self._roster.revoked)
             self._memory.write(self._seen)
 
     async def _settle(self) -> None:
@@ -196,9 +195,10 @@ class Restores:
             await self._keeper.enter(EVERY_SITE, [Decision(kind="era", name=era, number=number)])
         # The record is empty if an earlier release settled this restore.
         self._restored = msgspec.json.decode(value, type=_Restored) if value else None
-        if self._restored and self._seen and self._seen.era != era:
-            key = f"{records.RESTORED}{era}/remembered/{self._ledger.mesh.name}"
-            await self._write(key, b"%d" % len(self._seen.revoked | self._roster.revoked))
+        if self._seen is not None:
+            await revoke_again(self._ledger, self._seen)
+            if self._restored:
+                await self._write(f"{records.RESTORED}{era}/remembered/{self._ledger.mesh.name}")
         self._era, self._settled_at = era, now()
         self.has_settled.set()
 
@@ -231,13 +231,12 @@ class Restores:
         view, revocations = self._ledger_cache.view, len(self._roster.revoked)
         if self._read.as_of != (case := (self._era, view.position, revocations)):
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
-            remembered = dict(view.scan(prefix := self._key("remembered/")))
-            heard = max([0, *(each.revocations for each in tallies), *map(int, remembered.values())])
+            heard = max((each.revocations for each in tallies), default=0)
             confirmed = [int(key.rpartition("/")[2]) for key in view.keys(self._key("confirmed/"))]
             sites = max((each.sites for each in tallies), default=0)
             lists_every_site = self._is_watched() and sites <= len(self._roster.machines)
             coordinators = self._restored.coordinators if self._restored else ()
-            is_proved = lists_every_site and all(prefix + name in remembered for name in coordinators)
+            is_proved = lists_every_site and all(self._has(f"remembered/{name}") for name in coordinators)
             is_whole = bool(confirmed or is_proved) and heard <= max([revocations, *confirmed])
             is_final = bool(confirmed) or self._has("heard")
             self._read = _Evidence(case, tuple(tallies), is_whole, is_final, heard, lists_every_site)
