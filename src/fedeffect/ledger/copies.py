@@ -108,10 +108,14 @@ class Copies:
                 elif digest in missing:
                     missing[digest].add(name)
 
+        def is_awaited(name: str) -> bool:
+            """A long download delays heartbeats itself, and would cost more to repeat."""
+            return mesh.is_prompt(name, max(clock() - asked_at[name] - PATIENCE_S, 0))
+
         try:
             self.files.check_room()
             while missing and (unasked or copies):
-                if unasked and not any(map(mesh.is_prompt, copies.values())):
+                if unasked and not any(map(is_awaited, copies.values())):
                     unasked.remove(name := max(unasked, key=mesh.is_prompt))
                     copies[mesh.tasks.spawn(copy_from(name))], asked_at[name] = name, clock()
                 await asyncio.wait(copies, timeout=POLL_S, return_when=asyncio.FIRST_COMPLETED)
