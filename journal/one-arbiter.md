@@ -11,7 +11,7 @@ There were three: Paxos, etcd, and a dictionary for a lone coordinator. With the
 ## First, the evidence
 
 **The model.** `tests/ledger/ballots.pml` has what the textbook lacks: a vote is forgotten once the record is stored, a proposer stops at the first majority of replies, and a restart loses every vote.
-With three coordinators and three ballots it has 257,884 states, and none chooses two values.
+With three coordinators and three ballots it has 257,884 states, and with four ballots 5,875,882. None chooses two values.
 Each of ten protections gives a counterexample when it is taken out.
 
 **The mutants.** Each changes a few words of the production source. The new scenario `ballots` has five writers race for each key. The table gives how many of seeds 0 to 19 caught each one.

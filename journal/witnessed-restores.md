@@ -100,10 +100,33 @@ A first version waited only for members, and failed its test, since a site that 
 Five tests in which a machine was off during a restore gained a `site rejoin`, and one keeps its node running. `test_a_withdrawal_outlasts_any_one_home...` no longer asserts that there is no doubt.
 In the simulator, "silent in doubt" now also applies if a known machine was off, and the mutant `old-disks-vouch` shows that it bites. "No needless doubt" is checked after every restore at which all machines ran, as well as at the end.
 
+## A revocation's own machine is the coordinator's (0.7.0)
+
+One way to lose a revocation was left (L1): a firewall refuses every site, the revocation is made, and the homes go back. The coordinators' disks and the sites then hold exactly what they would if the coordinators had only been stopped.
+So no rule on that evidence can be right. The section above says that a revocation has no machine of its own, which was the mistake: it has the coordinator that acknowledged it. Its process ends in a restore, but its machine need not, and a site's watch already required that it stayed on.
+
+Each coordinator now keeps the revocations in `/dev/shm` too, and writes them there before the receipt. Every start gives them back to the ledger. A restored network serves unasked only if every coordinator had such a copy.
+A reboot empties it, and a new one is begun only from a ledger that is known to be current. So the copy is whole or absent, which no disk can promise. A machine that is restored with its memory was already outside the fault model.
+
+| Option | Result |
+|---|---|
+| `network confirm` after every restore | Sound, and the least code. But the authority is meant to be locked away, and the restores of 0.6.0's manual would stop until it is fetched. It also misses a revocation that was made through the API |
+| Any operator's call brings that home's revocations | Another operator may call first |
+| A receipt waits until most sites have heard | Nobody could be revoked while half of the hospitals are offline |
+| The copy in memory only raises a doubt | Built, and all 14 outside cases of restores that ran passed. But an old test then failed: it had been losing two revocations unnoticed, and now `confirm` demanded `--accept-loss` for what the machine still knew |
+| **The copy in memory gives them back** | Chosen. That test passes unchanged, and loses nothing. It also mends a start from old disks with no restore, if the machine stayed on |
+
+The first three were weighed by reasoning. The receipt's wait of 6 s for offline sites is gone, with the record that each site wrote for each revocation.
+The price is a `network confirm` if any coordinator's machine or container is new or has restarted, where a majority's closed ports used to do. It also leaves one small file outside the home.
+
+**A second restore.** The new schedules showed that `test_a_second_restore_during_the_hearing_of_the_first_needs_no_person` had passed by its seed: 6 of 20 seeds failed on the earlier code. If a hospital had not called during the first restore, nothing ever ended that doubt.
+A later restore now ends it, if the hospital's machines ran through both and the first showed no loss. A restore that did show one says so in the homes, since the next backup may lack the tally. None of the 20 fails now.
+A first version also required that the ledger know the era in which each machine began, and left needless doubts in 2 of 90 schedules.
+
 ## Limits
 
-A revocation is still lost if the homes go back, and a firewall refused every running site from before it was made (`test_a_site_that_was_cut_off_does_not_vouch_for_the_revocations`).
-In the same history, a decision that was made on a machine of which the old homes have never heard is missing until that machine calls.
+If a firewall refused every running site and the homes go back, a decision that was made on a machine of which the old homes have never heard is missing until that machine calls.
+A home from before a change of coordinators discards its machine's copy, since it lacks some who may have taken a revocation.
 
 After a cold start, an operator's call or one from every site is believed, though all of them may have missed what came after the disks were copied. Nothing that calls then knows more.
 Meanwhile the coordinators give what they hold, which may be an earlier version. Two running copies of a lone coordinator, or of a majority, each look like the network to members that call only that one.

@@ -313,6 +313,26 @@ def test_a_site_keeps_watch_through_a_long_restore():
     simulate(scenario, 0, sizes=(3,))
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_hospital_that_missed_a_restore_is_cleared_by_the_next_only_if_it_ran_through_both(is_restarted):
+    async def scenario(world):
+        _, main, _ = await begin(world)
+        main.start()
+        await asyncio.sleep(10)
+        main.is_cut_off = not is_restarted
+        if is_restarted:
+            main.stop()
+        await restore(world, world.pick().image())
+        main.start()
+        await asyncio.sleep(15)
+        await restore(world, world.pick().image())
+        main.is_cut_off = False
+        await asyncio.sleep(20)
+        assert len(main.disk.book.log.standing("doubt")) == is_restarted
+
+    simulate(scenario, 0, sizes=(3,))
+
+
 @pytest.mark.parametrize("is_confirmed", [True, False])
 def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person(is_confirmed):
     async def scenario(world):

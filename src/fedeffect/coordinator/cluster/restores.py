@@ -9,7 +9,7 @@ heard of more decisions.
 Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
 
     restored/ERA                    what the backup and the homes held between them
-    restored/ERA/shown/SITE/PLACE   that machine has run throughout, and the network has all of its log
+    restored/ERA/shown/SITE/PLACE   the era since which that machine has run; the network has all its log
     restored/ERA/shown/SITE/        some other machine of that site has called
     restored/ERA/tally/HASH         what some site had heard before the restore
     restored/ERA/remembered/NAME    the ledger has every revocation that this coordinator's machine remembers
@@ -18,7 +18,7 @@ Whatever is not settled so waits for a person. journal/witnessed-restores.md has
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -59,6 +59,15 @@ def undescribed(size: Size) -> records.SiteMembership:
     return records.SiteMembership(
         rows=size.rows, most_rows=size.most_rows, extract_date=None, columns=msgspec.Raw(b"[]")
     )
+
+
+def _ending(era: str) -> Decision:
+    return Decision(kind="return", name=f"return/{era}", ends=(RESTORE + era,))
+
+
+def _loss(era: str) -> Decision:
+    """It ends nothing. It keeps the verdict on a restore, as a later one may lose the evidence."""
+    return Decision(kind="return", name=f"lost/{era}")
 
 
 class _Restored(msgspec.Struct, frozen=True):
@@ -152,7 +161,9 @@ class Restores:
             news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
         if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
             has_run_through = exchange.running_since not in ("", self._era)
-            news[self._key(f"shown/{site}/{exchange.place * has_run_through}")] = b""
+            news[self._key(f"shown/{site}/{exchange.place * has_run_through}")] = (
+                exchange.running_since.encode()
+            )
         for name in sorted({self._era, self._ledger.fork}.intersection(exchange.watched)):
             news[records.WATCHED + name] = b""
         if exchange.has_run_on and self._ledger_cache.may_be_old():
@@ -249,16 +260,36 @@ class Restores:
         is_heard = self._has("heard") or await self._end_hearing()
         if self._reviewed == (case := (self._era, self._ledger_cache.view.count(self._key("")))):
             return
-        doubt, roster = RESTORE + self._era, self._roster
-        ending = Decision(kind="return", name=f"return/{self._era}", ends=(doubt,))
+        roster = self._roster
         if self._restored.may_be_whole and not any(map(self._restored.is_behind, self._evidence().tallies)):
-            doubted = sorted(roster.unconfirmed) if is_heard else []
-            cleared = filter(self._has_shown_all, doubted)
-            await self._keeper.enter_all(SiteDecision(site, ending) for site in cleared)
+            for era, before in (*self._cut_short(), (self._era, ())) if is_heard else ():
+                doubted = (site for site in sorted(roster.unconfirmed) if self._is_in_doubt(site, era))
+                cleared = [site for site in doubted if self._has_shown_all(site, before)]
+                await self._keeper.enter_all(SiteDecision(site, _ending(era)) for site in cleared)
         else:
-            cleared_before = {site for site, held in roster.logs.items() if ending.id in held.entries}
-            await self._doubt(doubt + _AGAIN, cleared_before)
+            await self._keeper.enter(EVERY_SITE, [_loss(self._era)])
+            cleared = [site for site, held in roster.logs.items() if _ending(self._era).id in held.entries]
+            await self._doubt(RESTORE + self._era + _AGAIN, {*cleared})
         self._reviewed = case
+
+    def _cut_short(self) -> Iterator[tuple[str, tuple[str, ...]]]:
+        """The earlier restores that have shown no loss, each with the eras before it.
+
+        A hospital may have had no time to call in one.
+        """
+        view, tallies = self._ledger_cache.view, self._evidence().tallies
+        for era in self._roster.eras:
+            value, is_watched = view.get(records.RESTORED + era), view.get(records.WATCHED + era) is not None
+            if era != self._era and value and is_watched:
+                restored = msgspec.json.decode(value, type=_Restored)
+                is_behind = any(restored.is_behind(each) for each in tallies if each.era in restored.eras)
+                if restored.may_be_whole and not (
+                    is_behind or _loss(era).id in self._roster.log(EVERY_SITE).entries
+                ):
+                    yield era, restored.eras
+
+    def _is_in_doubt(self, site: str, era: str) -> bool:
+        return RESTORE + era in names(self._roster.log(site).standing("doubt"))
 
     async def _end_hearing(self) -> bool:
         prefix, members = self._key("shown/"), self._roster.members().keys()
@@ -272,9 +303,11 @@ class Restores:
     def _is_watched(self) -> bool:
         return self._ledger_cache.view.get(records.WATCHED + self._era) is not None
 
-    def _has_shown_all(self, site: str) -> bool:
-        places = self._roster.machines.get(site, ())
-        return bool(places) and all(self._has(f"shown/{site}/{place}") for place in places)
+    def _has_shown_all(self, site: str, eras: Collection[str]) -> bool:
+        """Whether each of its machines has run throughout: since one of the `eras`, if any are given."""
+        places, view = self._roster.machines.get(site, ()), self._ledger_cache.view
+        since = [view.get(self._key(f"shown/{site}/{place}")) or b"" for place in places]
+        return bool(since) and all(era.decode() in eras if eras else era for era in since)
 
     def _key(self, name: str) -> str:
         return f"{records.RESTORED}{self._era}/{name}"
