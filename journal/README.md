@@ -216,6 +216,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [lacking-among-differing-sites](lacking-among-differing-sites.md) | A lacking covariate, among sites that truly differ |
 | [lasting-noise](lasting-noise.md) | Noise that lasts from one extract to the next |
 | [leaderless-by-default](leaderless-by-default.md) | Paxos is the default arbiter |
+| [catching-up](catching-up.md) | How does an empty coordinator copy at the speed of its link? |
 | [one-arbiter](one-arbiter.md) | Can Paxos be trusted alone, and etcd go? |
 | [left-out-patients](left-out-patients.md) | The patients whom a secondary outcome's weights leave out |
 | [likely-swaps](likely-swaps.md) | Allowing for a swap that is likely but not sure |

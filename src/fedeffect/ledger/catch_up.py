@@ -41,7 +41,7 @@ class Index(Request[dict[str, bytes]], frozen=True):
 
 class CatchUp:
     """One attempt to catch up. It copies records from the `donors`: the epoch's sources, or any one member
-    that has installed the epoch. Files come from all such members."""
+    that has installed the epoch. Files come from all the peers that it hears."""
 
     def __init__(
         self, epoch: Epoch, donors: Sequence[str], mesh: Mesh, store: Store, disk: Disk, copies: Copies

@@ -150,7 +150,7 @@ class Replica:
         self.store.check_sealed(epoch.nonce)
         donors = [self.mesh.random.choice(caught_up())] if caught_up() else epoch.sources
         work = CatchUp(epoch, donors, self.mesh, self.store, self._disk, self.copies)
-        attempt = self.mesh.tasks.spawn(work.run(note_progress, caught_up()))
+        attempt = self.mesh.tasks.spawn(work.run(note_progress, [*membership.heard]))
         try:
             while not (await asyncio.wait([attempt], timeout=BEAT_S))[0]:
                 if work.progress and self._clock() > self._report_at:
