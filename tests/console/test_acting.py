@@ -1,6 +1,7 @@
 """From a question to a downloaded report, in a browser, on running networks."""
 
 import os
+import re
 import subprocess
 import tomllib
 import urllib.error
@@ -12,6 +13,7 @@ from xml.etree import ElementTree
 import pandas as pd
 import pytest
 import tomli_w
+from playwright.sync_api import Error
 
 from fedeffect.client import Client
 from fedeffect.combining.bundle import audit
@@ -35,6 +37,16 @@ def network(tmp_path_factory):
 def press(page, name, role="button"):
     with page.expect_navigation():
         page.get_by_role(role, name=name, exact=True).click()
+
+
+def despite_refresh(navigate):
+    """A pending study's page refreshes itself, which cuts short any navigation that has just begun."""
+    while True:
+        try:
+            return navigate()
+        except Error as error:
+            if not re.search("ERR_ABORTED|interrupted by another navigation", error.message):
+                raise
 
 
 def choose(page, field, words, button):
@@ -117,8 +129,8 @@ def test_a_new_omop_question_becomes_a_report_while_each_coordinator_is_killed_i
         network.kill(second)
         page.get_by_role("button", name="Submit the study").dblclick()
         page.wait_for_url("**/study?id=*")
-        page.reload()
-        page.goto(counted)
+        despite_refresh(page.reload)
+        despite_refresh(lambda: page.goto(counted))
         press(page, "Submit the study")
         page.get_by_text("Download the report").wait_for()
         (study,) = (each for each in client.studies() if not each.dry_run)
@@ -184,7 +196,7 @@ def test_a_flat_study_is_defined_corrected_run_and_taken_further(network):
         series = network.client.series.wait(id_on(page), progress=False)
         assert series["main"].publication.digest == result.publication.digest
         assert network.client.definition(series["older"]).cohort == "age >= 55"
-        page.reload()
+        despite_refresh(page.reload)
         assert '"older"' in download(page, "Every estimate as CSV").read_text()
         assert "older" in download(page, "Download the report").read_text()
 

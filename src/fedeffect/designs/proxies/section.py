@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, ClassVar
 from msgspec.structs import replace
 
 from fedeffect.designs.section import Section
-from fedeffect.study.table import fold
 
 if TYPE_CHECKING:
     from fedeffect.study.model import Study
@@ -30,6 +29,8 @@ class Proxies(Section, frozen=True, kw_only=True):
         return tuple(("proxy", name) for name in self.treatment + self.outcome)
 
     def normalised(self, study: "Study") -> "Study":
+        from fedeffect.study.table import fold  # it loads NumPy, which most commands do without
+
         treatment, outcome = (tuple(map(fold, side)) for side in (self.treatment, self.outcome))
         return replace(study, proxies=Proxies(treatment=treatment, outcome=outcome))
 
