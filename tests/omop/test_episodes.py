@@ -243,6 +243,7 @@ AHEAD = {"include": [cdm.ULCER], "with": {"concepts": "bleed", "days": [0, 30]}}
         ({"concepts": {"a": {"death": True}, "target": {"of": "a"}}}, "can only be an outcome"),
         ({"concepts": {"a": HIGH, "b": {"of": "a.records"}}}, "Unknown concept set"),
         ({"concepts": {f"s{at}": {"of": f"s{at + 1}"} for at in range(50)} | {"s50": [1]}}, "deep"),
+        ({"concepts": {f"s{at + 1}": {"of": f"s{at}"} for at in range(10, 40)} | {"s10": [1]}}, "deep"),
     ],
 )
 def test_a_mistake_is_named(changes, message):

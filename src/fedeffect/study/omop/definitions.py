@@ -18,6 +18,8 @@ MAX_CRITERIA = 5000
 _MOST_READS = 2000  # of one set
 _DEEPEST = 12  # sets that rest on one another
 
+_TOO_DEEP = f"Concept sets may rest on one another at most {_DEEPEST} deep."
+
 _OF_RECORDS = (*Concepts.__struct_fields__, "results", "ignored_results", "names")
 _RECORDS = "(records)"  # in place of a set's own name, which would pass for a circle
 
@@ -61,6 +63,7 @@ class Definitions:
         self.sets = sets
         self.codesets = _codesets(sets)
         self._reads: dict[str, tuple[Read, ...]] = {}
+        self._depths: dict[str, int] = {}
 
     def reads(self, name: str, readers: tuple[str, ...] = ()) -> tuple[Read, ...]:
         """Itself first. Raises `StudyError` if it cannot be worked out."""
@@ -75,7 +78,7 @@ class Definitions:
                 "and start from that one with `of`."
             )
         if len(readers) > _DEEPEST:
-            raise StudyError(f"The concept set {readers[0]!r} rests on others over {_DEEPEST} deep.")
+            raise StudyError(_TOO_DEEP)
         itself = (Read(concepts=name),)
         if self.sets[name].is_plain:
             return self._reads.setdefault(name, itself)
@@ -86,6 +89,11 @@ class Definitions:
                 self.sets[name].criteria(_RECORDS),
                 lambda other: itself if other == _RECORDS else self.reads(other, (*readers, name)),
             )
+        self._depths[name] = 1 + max(
+            (self._depths.get(each, 0) for each in self.sets[name].operands), default=0
+        )
+        if self._depths[name] > _DEEPEST:  # whichever set was asked for first
+            raise StudyError(_TOO_DEEP)
         if len(found) > _MOST_READS:
             raise StudyError(f"The concept set {name!r} reads other sets in over {_MOST_READS:,} ways.")
         self._reads[name] = tuple(dict.fromkeys([*itself, *found]))

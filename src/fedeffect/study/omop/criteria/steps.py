@@ -62,9 +62,9 @@ class Merge(Criterion, frozen=True):
 
     def query(self, rows: str, scope: Scope) -> str:
         spans = f"SELECT person, day AS first_day, last_day, concept, domain FROM {rows}"
-        runs = merged(spans, f"({self.gap_days:d})", "min((first_day, concept, domain)) AS opener")
+        runs = merged(spans, f"({self.gap_days:d})", "min(struct_pack(first_day, concept, domain)) AS opener")
         return whole(
-            f"""SELECT person, first_day AS day, last_day, opener[2] AS concept, opener[3] AS domain
+            f"""SELECT person, first_day AS day, last_day, opener.concept, opener.domain
             FROM ({runs})"""
         )
 
