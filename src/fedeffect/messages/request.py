@@ -13,7 +13,7 @@ from fedeffect.messages.cohort.encoding import Encoding, SourceColumn
 from fedeffect.messages.cohort.provenance import UsualOutcome
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.study.model import Question
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 from fedeffect.study.other_outcomes import modelled, only_for_other_outcomes
 from fedeffect.study.roles import subgroup_families, without_unused
 from fedeffect.support.caching import once_for_each

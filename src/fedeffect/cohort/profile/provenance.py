@@ -31,7 +31,8 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import outcomes_of
-from fedeffect.study.omop.events import DOMAINS, CohortTable, Provenance
+from fedeffect.study.omop.domains import DOMAINS
+from fedeffect.study.omop.events import CohortTable, Provenance
 from fedeffect.study.omop.reasons import REASONS
 
 _PERCENT_STEP = 10

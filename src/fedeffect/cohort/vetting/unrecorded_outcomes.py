@@ -20,7 +20,8 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.columns import days_to
 from fedeffect.study.omop.design import design_of, outcomes_of
-from fedeffect.study.omop.events import TABLES, CohortTable, Doubt, Events, Provenance
+from fedeffect.study.omop.domains import TABLES
+from fedeffect.study.omop.events import CohortTable, Doubt, Events, Provenance
 from fedeffect.study.omop.reasons import REASONS, in_words
 from fedeffect.study.omop.sets import as_set
 from fedeffect.study.other_outcomes import only_for_other_outcomes

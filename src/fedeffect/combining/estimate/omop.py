@@ -12,7 +12,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
 from fedeffect.study.omop.design import design_of
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 from fedeffect.study.omop.reasons import REASONS
 from fedeffect.study.spelling import some_of
 

@@ -6,7 +6,7 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.provenance import read_provenance
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.study.omop.design import design_of
-from fedeffect.study.omop.events import CORE_DOMAINS
+from fedeffect.study.omop.domains import CORE_DOMAINS
 
 Divides = Callable[[set[str]], float]
 """How clearly the effects of some sites differ from those of the rest, as a squared z score."""

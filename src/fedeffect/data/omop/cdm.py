@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 
 Kind = Literal["id", "day", "number", "text"]
 

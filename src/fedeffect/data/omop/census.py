@@ -13,7 +13,7 @@ from fedeffect.data.omop.standard import calendar_of
 from fedeffect.data.omop.tables import KEYLESS, Tables
 from fedeffect.exact import native
 from fedeffect.exact.message import sha256
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 
 DEATHS = -1
 """The place at which the table of deaths is counted."""

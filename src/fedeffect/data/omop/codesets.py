@@ -15,7 +15,7 @@ from fedeffect.data.omop.manifest import Problem, Unusable
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import Read, Table
 from fedeffect.study.omop.criteria.sources import domain_of
-from fedeffect.study.omop.events import DOMAINS
+from fedeffect.study.omop.domains import DOMAINS
 from fedeffect.study.omop.sets import Codeset
 
 _ALWAYS = ("person", "concept", "day", "last_day", "supply", "id", "source", "unit")

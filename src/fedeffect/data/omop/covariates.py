@@ -22,7 +22,7 @@ from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 
 _UNMAPPED = -2  # in place of a concept's place
 _MEASURED = pa.schema(

@@ -9,7 +9,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import Read, Table
 from fedeffect.study.omop.definitions import Definitions
-from fedeffect.study.omop.events import DOMAINS
+from fedeffect.study.omop.domains import DOMAINS
 
 EPISODE = "person, concept, day, last_day, domain, value, unit, position"
 """The columns of `matches` that follow its `place`."""

@@ -12,7 +12,7 @@ from fedeffect.data.omop.outages import LEAST_DAYS, Outage, Witnesses, find_outa
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 
 _FEW, _MOST = 0.1, 0.5  # of the cohort; judgements
 

@@ -6,7 +6,8 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, Domain, Provenance
+from fedeffect.study.omop.domains import DOMAINS, Domain
+from fedeffect.study.omop.events import Provenance
 
 FORMAT = 2
 """Of the files' layout."""

@@ -24,7 +24,7 @@ from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.criteria.base import query_of
 from fedeffect.study.omop.criteria.filters import PRIMARY, SECONDARY
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 from fedeffect.study.omop.reasons import REASONS
 
 _READ = ("person", "concept", "day", "value", "unit", "result", "status", "type")

@@ -18,7 +18,7 @@ from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 
 _BATCH_ROWS = 1 << 18
 _TAKES = ("any", "count", "latest", "days")

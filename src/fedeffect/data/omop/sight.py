@@ -9,7 +9,7 @@ from fedeffect.data.omop.tables import Tables
 from fedeffect.study.omop.criteria.base import Read
 from fedeffect.study.omop.criteria.sources import domain_of
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 from fedeffect.study.omop.sets import ConceptSet
 
 _FEW = 0.05  # of a set's concepts; a judgement

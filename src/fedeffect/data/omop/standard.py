@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.tables import Among, Tables
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 
 
 def day_of(date: str) -> int:

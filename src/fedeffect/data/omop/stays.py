@@ -8,7 +8,7 @@ from fedeffect.data.omop.near import EMERGENCY_AND_INPATIENT, INPATIENT
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS
+from fedeffect.study.omop.domains import DOMAINS
 
 
 def stay_sets(design: Design, resolved: Resolved) -> list[str]:

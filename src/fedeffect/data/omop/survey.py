@@ -19,7 +19,7 @@ from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.standard import Calendar, calendar_of, describe_people, prepare, records_of
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
-from fedeffect.study.omop.events import CORE_DOMAINS, Domain
+from fedeffect.study.omop.domains import CORE_DOMAINS, Domain
 
 SAMPLED_PEOPLE = 50_000
 """A judgement: enough to count a concept that one patient in 1,000 has, and few enough to take seconds."""

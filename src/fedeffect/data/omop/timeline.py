@@ -21,7 +21,7 @@ from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import DOMAINS
+from fedeffect.study.omop.domains import DOMAINS
 
 _PERIOD_DAYS = 91
 # These are judgements.

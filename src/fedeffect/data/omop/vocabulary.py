@@ -35,7 +35,7 @@ from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.omop.criteria.sources import domain_of
 from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 from fedeffect.study.omop.sections import FIRST_LOCAL_ID, folded
 from fedeffect.study.omop.sets import ConceptSet
 

@@ -18,7 +18,7 @@ from fedeffect.messages.gaps import shares_of
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import outcomes_of
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 from fedeffect.study.omop.reasons import REASONS
 from fedeffect.study.omop.sections import folded
 

@@ -15,7 +15,7 @@ from fedeffect.data.omop.manifest import Access
 from fedeffect.identity.home import write_toml
 from fedeffect.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.study.model import IDENTIFIER, Question
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 from fedeffect.study.roles import Role, acts
 from fedeffect.study.strict import read_settings
 from fedeffect.study.table import fold

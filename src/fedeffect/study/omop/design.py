@@ -10,7 +10,7 @@ from msgspec import UNSET, Struct, UnsetType
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.definitions import Definitions, is_helper, with_helpers
-from fedeffect.study.omop.events import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain
 from fedeffect.study.omop.measures import measured_sets
 from fedeffect.study.omop.sections import Entry, Lookback, NewUsers, Window
 from fedeffect.study.omop.sets import ConceptSet, as_set

@@ -1,6 +1,6 @@
 """What a compiled cohort holds beyond a `Table`'s columns: each outcome's events, and patients' history."""
 
-from typing import Any, Literal, NamedTuple, Protocol, get_args
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Struct
@@ -8,21 +8,8 @@ from numpy.typing import NDArray
 
 from fedeffect.exact.random import Keys, hash64, mix
 from fedeffect.exact.sparse import SparseFlags
+from fedeffect.study.omop.domains import Domain
 from fedeffect.study.table import Table
-
-Domain = Literal["condition", "drug", "procedure", "measurement", "observation", "device", "visit"]
-DOMAINS: tuple[Domain, ...] = get_args(Domain)
-CORE_DOMAINS, OPTIONAL_DOMAINS = DOMAINS[:4], DOMAINS[4:]
-"""Many sound databases have no records of the second kind."""
-TABLES: dict[Domain, str] = {
-    "condition": "condition_occurrence",
-    "drug": "drug_exposure",
-    "procedure": "procedure_occurrence",
-    "measurement": "measurement",
-    "observation": "observation",
-    "device": "device_exposure",
-    "visit": "visit_occurrence",
-}
 
 Rows = NDArray[np.intp]
 """Rows of the table, in rising order."""

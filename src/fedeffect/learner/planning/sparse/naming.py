@@ -13,7 +13,7 @@ from fedeffect.messages.cohort.concept_counts import ConceptName
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.model import NamedFlag, SparseModel
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, SHARE_UNIT
-from fedeffect.study.omop.events import OPTIONAL_DOMAINS
+from fedeffect.study.omop.domains import OPTIONAL_DOMAINS
 
 _MOST_DECISIVE = 100
 _MOST_COMMON = 15  # in each domain

@@ -16,7 +16,7 @@ from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, breadth
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 
 _KEY = "sparse_model"
 _OVERFIT = 0.65

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fedeffect.study.errors import StudyError
-from fedeffect.study.omop.events import Domain
+from fedeffect.study.omop.domains import Domain
 from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback, Window
 
 Table = Literal[Domain, "condition_era", "drug_era", "death", "observation_period"]

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from fedeffect.study.omop.criteria.base import Criterion, Naming, Read, Reads, Scope, Table, whole
-from fedeffect.study.omop.events import DOMAINS, TABLES, Domain
+from fedeffect.study.omop.domains import DOMAINS, TABLES, Domain
 
 _NEXT_DAY = "day + 1"
 _LAST_DAYS: dict[Table, str] = {
