@@ -90,6 +90,11 @@ def test_every_type_and_layout_is_read_and_written(given, wanted):
         assert_twins(lambda each=each: _converted(each, wanted))
 
 
+@pytest.mark.parametrize("rounding", [np.rint, np.ceil, np.trunc, lambda x: x.astype(np.int64)])
+def test_rounding_to_zero_keeps_numpys_sign(rounding):
+    assert_twins(lambda: fused(lambda x: rounding(x) * 1.0)(np.array([-0.25, 0.25, -0.0])))
+
+
 def test_a_function_is_traced_once_for_any_rows_and_floats():
     calls = []
 

@@ -184,7 +184,7 @@ class Traced(NDArrayOperatorsMixin):
         if np.dtype(dtype).kind == "b":
             found = np.not_equal(self, 0)
         elif np.dtype(dtype).kind != "f" and self.dtype.kind == "f":
-            found = self.trace.apply(Op.TRUNC, dtype, self)
+            found = np.trunc(self) + 0.0  # a whole number has no negative zero
         return Traced(self.trace, found.nodes, np.dtype(dtype))
 
     def sum(self, axis: int) -> Any:

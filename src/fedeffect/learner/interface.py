@@ -58,16 +58,17 @@ class Fitted:
     @classmethod
     def joined(cls, pieces: Sequence[tuple["Fitted", slice]]) -> "Fitted":
         """Those rows of each, in turn. One piece is not copied."""
+        return cls(**_joined([vars(fitted) for fitted, _ in pieces], [rows for _, rows in pieces]))
 
-        def join(values: Sequence[Any]) -> Any:
-            if isinstance(values[0], Mapping):
-                return {name: join([each[name] for each in values]) for name in values[0]}
-            if not isinstance(values[0], np.ndarray):
-                return values[0]
-            parts = [each[..., rows] for each, (_, rows) in zip(values, pieces, strict=True)]
-            return parts[0] if len(parts) == 1 else np.concatenate(parts, axis=-1)
 
-        return cls(**join([vars(fitted) for fitted, _ in pieces]))
+def _joined(values: Sequence[Any], rows: Sequence[slice]) -> Any:
+    """As a closure it would refer to itself, and hold each page until the collector of cycles came by."""
+    if isinstance(values[0], Mapping):
+        return {name: _joined([each[name] for each in values], rows) for name in values[0]}
+    if not isinstance(values[0], np.ndarray):
+        return values[0]
+    parts = [each[..., its] for each, its in zip(values, rows, strict=True)]
+    return parts[0] if len(parts) == 1 else np.concatenate(parts, axis=-1)
 
 
 @fused

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from fedeffect.scoring.totals import hazards
-from fedeffect.scoring.totals.prospects import Prospects
+from fedeffect.exact.fused import fused
+from fedeffect.scoring.totals import hazards, prospects, risk_scores
+from fedeffect.scoring.totals.prospects import risks_ahead
 from tests.estimation.pipeline.follow_up import HORIZON, SURVIVAL, network, truths
 from tests.estimation.pipeline.wards import EXACT, check, covers, entry, joined, rows_of, run
 
@@ -46,12 +47,14 @@ def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monk
         return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3)
 
     fit_hazard = hazards.fit_hazard
-    ahead = Prospects.ahead
     sound = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     if wrong != "events":
         monkeypatch.setattr(hazards, "fit_hazard", wrong_fit)
     if wrong != "censoring":
-        monkeypatch.setattr(Prospects, "ahead", lambda prospects: ahead(prospects) / 3)
+        monkeypatch.setattr(risk_scores, "risks_ahead", lambda *given: risks_ahead(*given) / 3)
+        monkeypatch.setattr(prospects, "risks_ahead", risk_scores.risks_ahead)
+        for module, name in ((risk_scores, "_scored"), (prospects, "_stakes")):  # to be traced again
+            monkeypatch.setattr(module, name, fused(getattr(module, name).__wrapped__))
     risk = run(sites, **SURVIVAL).estimate.arms.treated.outcome
     assert near(risk, sound.estimate, 2) == (wrong != "both")
 

@@ -104,7 +104,7 @@ KERNEL Status step_by_row(const Step *step, const Slot *slots, const Lines *arra
     case LOG: logarithm(table + 3, (Size)*table - 2, table + 1, x, count, to); break;
         BY_ROW(SQRT, to[i] = sqrt(x[i]))
         BY_ROW(RINT, to[i] = rint(x[i]))
-        BY_ROW(TRUNC, to[i] = trunc(x[i]) + 0.0)
+        BY_ROW(TRUNC, to[i] = trunc(x[i]))
         BY_ROW(CEIL, to[i] = ceil(x[i]))
     }
     return DONE;

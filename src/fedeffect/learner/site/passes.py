@@ -107,6 +107,10 @@ class Sample:
             self._kept[key] = make()
         return self._kept[key]
 
+    def forget_lines(self, *bases: Basis) -> None:
+        for basis in bases:
+            self._kept.pop(("lines", id(basis)), None)
+
     def each(self, work: Callable[[slice], Result], features: int | None = None) -> Iterator[Result]:
         """Work that holds no block of features says how many it makes, and is given more rows at a time."""
         blocks = 1 if features is None else max(_FEATURES_EACH // (BLOCK_ROWS * max(features, 1)), 1)
