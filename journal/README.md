@@ -110,6 +110,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [budget-disguises](budget-disguises.md) | Which disguised campaigns did the budget miss, and which still pass it? |
 | [budget-for-small-hospitals](budget-for-small-hospitals.md) | How does a small hospital answer a busy week with no person, and no patient moved? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
+| [event-store](event-store.md) | How are OMOP tables kept, so that a cohort takes seconds? Which other sources are read? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
 | [hospital-stays](hospital-stays.md) | How are transfers, discharge and readmission read from OMOP tables? |
 | [dictionary](dictionary.md) | How is a column's meaning declared, and not guessed? |

@@ -21,7 +21,7 @@ A load that is killed or finds no room leaves the old manifest and its copy. All
 The manifest is the hospital's word on the source's *bytes*. The copy is a function of those bytes, the settings and the release. So the node may make it again by itself, for new settings or after damage, if it reads the same checksums. `data` stays safe to empty.
 
 OMOP tables had three routes: Parquet read in place, other files copied for each study, and a schema queried for each study. Now a source only gives Arrow batches (`files.py`, `postgres.py`), `loader.py` checks them, and studies read `store.py`.
-The store is one Parquet file for each part. A store in the order of patients can replace it behind the same three files.
+The store is one Parquet file for each part. [A store in the order of patients](event-store.md) has since replaced it.
 
 **What was weighed.**
 

@@ -103,7 +103,8 @@ def test_eunomia_split_over_four_schemas_gives_the_published_counts(server, tmp_
             read = csv.read_csv(
                 files / f"{table.name.upper()}.csv", parse_options=csv.ParseOptions(newlines_in_values=True)
             )
-            read = read.select([each.column.upper() for each in table.fields.values() if not each.is_extra])
+            wanted = {each.column.upper() for each in table.fields.values()}
+            read = read.select([name for name in read.column_names if name in wanted])
             cursor.adbc_ingest(table.name, read, db_schema_name="eunomia")
     for part in range(4):
         execute(server, f"CREATE SCHEMA part_{part}")

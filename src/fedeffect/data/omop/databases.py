@@ -19,7 +19,7 @@ def opened(source: Source) -> Iterator[tuple[Sequence["TableReader"], object | N
     """A reader of each table, the state of their file if they have one, and their date."""
     state, checksum = (signature(source), key_of(digests(source))) if source.path else (None, None)
     with connected(source) as database:
-        schema = source.schema or "main"
+        schema = "main" if source.schema is None else source.schema
         schemas = {False: schema, True: source.vocabulary_schema or schema}
         listed = {each: _columns(database, each) for each in {*schemas.values()}}
         readers = []

@@ -134,7 +134,7 @@ def _adbc(source: Source) -> Generator[Database, None, None]:
         def columns(catalogue: str | None, schema: str) -> list[tuple[str, str]]:
             try:
                 found = connection.adbc_get_objects(
-                    catalog_filter=catalogue, db_schema_filter=schema
+                    catalog_filter=catalogue, db_schema_filter=schema or None
                 ).read_all()
             except manager.Error as error:
                 raise _failure(error) from None
@@ -142,7 +142,7 @@ def _adbc(source: Source) -> Generator[Database, None, None]:
                 (table["table_name"], column["column_name"])
                 for listed in found["catalog_db_schemas"].to_pylist()
                 for own in listed or ()
-                if own["db_schema_name"] == schema  # since the filter is a pattern
+                if (own["db_schema_name"] or "") == schema  # since the filter is a pattern
                 for table in own["db_schema_tables"] or ()
                 for column in table["table_columns"] or ()
             ]
