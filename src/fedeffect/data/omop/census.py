@@ -18,7 +18,7 @@ from fedeffect.study.omop.domains import DOMAINS, Domain
 DEATHS = -1
 """The place at which the table of deaths is counted."""
 _STRAY_SHARE, _STRAY_PATIENTS = 0.02, 20
-_PEOPLE = 1 << 16  # who are counted at a time
+_PAGES = 4  # that begin among the people who are counted at a time
 _MOST_KEPT = 50_000  # tallies
 
 
@@ -67,7 +67,9 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
     may_be_undated = [
         calendar.is_undated(tables.store.arrays(f"{each.name}.days")[0]).any() for each in sources
     ]
-    edges = [-(2**63), *people[_PEOPLE::_PEOPLE].tolist(), 2**63]
+    read = (table for table, count in zip(sources, counts, strict=True) if count.any())
+    firsts = sorted(page.span[0] for table in read for page in tables.pages(table) if page.span)
+    edges = [*firsts[::_PAGES], 2**63]
     for span in (*map(range, edges, edges[1:]), KEYLESS):
         found, stops = [], [0]
         for table, count, base, needs_days in zip(sources, counts, bases, may_be_undated, strict=False):
