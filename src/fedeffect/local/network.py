@@ -16,7 +16,9 @@ from pathlib import Path
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.dictionary import idle_entries, publish
 from fedeffect.client.progress import Steps
+from fedeffect.data.omop.sources import is_omop
 from fedeffect.data.sources.site_folder import find_sources, passed_over
+from fedeffect.data.sources.source import Source, TableError
 from fedeffect.dictionary.model import Dictionary
 from fedeffect.dictionary.parse import dictionary_beside
 from fedeffect.identity.home import Home, write_file
@@ -96,17 +98,24 @@ def local_network(
                 _after(ahead, node) if (node.role, node.name) == ("site", ahead.site) else node
                 for node in nodes
             ]
-        processes = Processes()
+        processes, has_omop = Processes(), any(map(_holds_omop, sources.values()))
         stack.callback(processes.stop, grace_s)
         write_file(
             home / "processes.json",
-            json.dumps(list(_start(nodes, processes, steps, ahead)), indent=1).encode(),
+            json.dumps(list(_start(nodes, processes, steps, ahead, has_omop)), indent=1).encode(),
         )
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
         wait_until_ready(home, processes, _cores(), steps)
         if dictionary is not None:
             _publish(dictionary, home / "operator")
         yield network
+
+
+def _holds_omop(source: Source) -> bool:
+    """If its folder is faulty, the site says so."""
+    with suppress(TableError, OSError):
+        return is_omop(source)
+    return False
 
 
 def _publish(dictionary: Dictionary, home: Path) -> None:
@@ -139,11 +148,13 @@ def _only_one_in(home: Path) -> Iterator[None]:
         yield
 
 
-def prepare_to_fork(role: str, *, reads_tables: bool = True) -> None:
+def prepare_to_fork(role: str, *, reads_tables: bool = True, has_omop: bool = False) -> None:
     """Imports one role's code, so that coordinators can start while the sites' code loads."""
     importing.load(f"fedeffect.{role}.node")
     if role == "site" and reads_tables:
         importing.load("fedeffect.site.tables.ingest")
+    for name in ("loader", "survey", "compiler") if role == "site" and has_omop else ():
+        importing.load(f"fedeffect.data.omop.{name}")
     # A coordinator holds a connection or two for each site, and the usual soft limit is 1,024 files.
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError):
@@ -155,7 +166,7 @@ def _cores() -> int:
 
 
 def _start(
-    nodes: Sequence[NodeProcess], processes: Processes, steps: Steps, ahead: HeadStart | None
+    nodes: Sequence[NodeProcess], processes: Processes, steps: Steps, ahead: HeadStart | None, has_omop: bool
 ) -> Iterator[dict[str, object]]:
     """Forks the nodes. Where sites outnumber cores they are niced, or they would starve the coordinators."""
     crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
@@ -164,7 +175,7 @@ def _start(
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
         if (is_site := node.role == "site") or replicas > 1:  # a lone coordinator loads its own, meanwhile
-            prepare_to_fork(node.role, reads_tables=not ahead or node.name != ahead.site)
+            prepare_to_fork(node.role, reads_tables=not ahead or node.name != ahead.site, has_omop=has_omop)
         pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
 

@@ -15,7 +15,7 @@ import msgspec
 
 from fedeffect.exact.message import sha256
 from fedeffect.site.home import RecordLost
-from fedeffect.support.disk import sync_path
+from fedeffect.support.disk import is_disposable, sync_path
 from fedeffect.wire.site_api import ReceivedAnswer, Task
 
 FORMAT = 1
@@ -131,7 +131,8 @@ class ReleaseLog:
         self._is_unfinished = True
         with os.fdopen(self._file, "ab", closefd=False) as file:
             file.writelines(lines)
-        os.fsync(self._file)
+        if not is_disposable(self.path):
+            os.fsync(self._file)
         self._is_unfinished = False
         self._number, self.head = number, Head(size, previous)
 
