@@ -5,6 +5,7 @@ from itertools import chain, islice
 import numpy as np
 from scipy.special import expit
 
+from fedeffect.messages.protocol import Limits
 from tests.estimation.pipeline import test_follow_up_shapes as shapes
 from tests.estimation.pipeline.wards import known
 from tests.pooled import test_on_treatment as on_treatment
@@ -12,7 +13,7 @@ from tests.pooled.hospitals import BINARY, HORIZON, SURVIVAL, Hospitals, errors,
 
 
 def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
-    def gap(seed, rows=20_000):
+    def gap(seed, mu, rows=20_000):
         rng = np.random.default_rng(seed)
         severity = rng.normal(size=rows)
         treated = rng.random(rows) < expit(0.5 * severity)
@@ -21,12 +22,17 @@ def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
         for outcome in ("stroke", "bleed"):
             time = rng.exponential(500 * np.exp(-0.6 * severity))
             columns |= {outcome: time < 120, f"to_{outcome}": np.minimum(time, 120)}
-        estimate = Hospitals({"only": columns}).run(on_treatment.study(stop="to_stop")).estimate
+        estimate = (
+            Hospitals({"only": columns})
+            .run(on_treatment.study(stop="to_stop"), limits=Limits(mu=mu))
+            .estimate
+        )
         effects = estimate.effect, estimate.secondary_outcomes["bleed"].effect
         return [np.sign(effect.estimate) * errors(effect, 0) for effect in effects]
 
-    gaps = np.mean([gap(seed) for seed in range(12)], axis=0)
-    assert np.abs(gaps).max() < 2 / np.sqrt(12)
+    exact, noisy = (np.mean([gap(seed, mu) for seed in range(12)], axis=0) for mu in (np.inf, 1.0))
+    assert np.abs(exact).max() < 2 / np.sqrt(12)
+    assert np.abs(noisy - exact).max() < 1 / np.sqrt(12)  # three deviations of what a draw of the noise adds
 
 
 def test_a_faint_confounder_of_a_secondary_outcome_is_adjusted_for_as_the_main_ones_is():

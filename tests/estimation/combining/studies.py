@@ -45,9 +45,12 @@ def confounded(seed, rows=6000):
     return {name: values.astype(float) for name, values in columns.items()}
 
 
-def run(sites, *, absent=None, mu=1.0, **changes):
+def run(sites, *, absent=None, mu=1.0, draw=0, **changes):
+    """Each `draw` has other noise."""
     tables = {f"site_{index:02}": MemoryTable.of(columns) for index, columns in enumerate(sites)}
-    return run_study(parse_study(STUDY | changes), tables, absent=absent, limits=Limits(mu=mu))
+    return run_study(
+        parse_study(STUDY | changes), tables, absent=absent, limits=Limits(mu=mu, secret=str(draw or ""))
+    )
 
 
 def hospitals(shifts=(0.0,) * 10):

@@ -51,12 +51,26 @@ def test_each_population_has_its_own_effect():
     assert width(equal) > width(estimate.effect)
 
 
+def test_a_contrast_of_subgroups_that_share_patients_is_narrower_than_one_of_separate_ones():
+    """Noise takes the ratio past 1 in one draw of eight."""
+
+    def ratio(**how):
+        estimate = run([patients(seed, 2000) for seed in range(4)], **how).estimate
+        (contrast,) = (
+            each for each in estimate.contrasts if (each.subgroup, each.against) == ("frail", "old")
+        )
+        return width(contrast.difference) / math.hypot(
+            *(width(estimate.subgroups[name]) for name in ("old", "frail"))
+        )
+
+    assert ratio(mu=math.inf) < 0.95 and np.median([ratio(draw=draw) for draw in range(7)]) < 1
+
+
 def test_contrasts_and_simultaneous_intervals():
     estimate = run([patients(seed, 2000) for seed in range(4)]).estimate
     old, frail = estimate.subgroups["old"], estimate.subgroups["frail"]
     contrasts = {(each.subgroup, each.against): each.difference for each in estimate.contrasts}
     assert contrasts["frail", "old"].estimate == pytest.approx(frail.estimate - old.estimate)
-    assert width(contrasts["frail", "old"]) < math.hypot(width(old), width(frail)), "they share patients"
     assert contrasts["old", None].low > 0.4
     assert contrasts["frail", None].low < 0 < contrasts["frail", None].high
     assert width(old.simultaneous) / width(old) == pytest.approx(2.388 / 1.96, rel=0.03)

@@ -188,10 +188,13 @@ def test_a_network_of_tiny_sites_still_has_an_effect():
 def test_an_outcome_that_never_varies_gives_no_zero_width_interval(value, kind):
     sites = [site | {"y": np.full(len(site["y"]), value)} for site in hospitals()[-3:]]
     bounds = {"outcome_bounds": (0, 1)} if kind == "continuous" else {}
-    estimate = run(sites, outcome_type=kind, **bounds).estimate
-    assert_well_formed(estimate)
-    assert holds(estimate.effect, 0)
-    assert estimate.arms.treated.events is None
+    exact = run(sites, outcome_type=kind, mu=math.inf, **bounds).estimate.effect
+    assert exact.low < 0 < exact.high
+    estimates = [run(sites, outcome_type=kind, draw=draw, **bounds).estimate for draw in range(12)]
+    for estimate in estimates:
+        assert_well_formed(estimate)
+        assert estimate.arms.treated.events is None
+    assert sum(holds(estimate.effect, 0) for estimate in estimates) >= 10  # as 95% intervals of pure noise do
 
 
 def test_few_events_are_masked():

@@ -49,7 +49,7 @@ def test_a_lone_odd_site_is_covered_by_its_borrowed_interval():
         estimate = run(sites, redrawn(draw), covariates=["age"]).estimate
         return covers(entry(estimate, f"site_{odd}").borrowed, 0.15)
 
-    assert sum(is_covered(odd, draw) for odd in range(4) for draw in range(4)) >= 12
+    assert sum(is_covered(odd, draw) for odd in range(4) for draw in range(4)) >= 15  # which is 93%
 
 
 @known("W23: nothing shows the effect at a site that is unlike all that answered")
