@@ -46,6 +46,7 @@ from fedeffect.support.faults import follows_a_shortage, is_inherent
 T = TypeVar("T")
 
 NICENESS = 5  # by judgement: the event loop comes first, but workers are not starved
+_HELD_BYTES = 64 << 20
 Paths = Mapping[str, Extent]
 
 
@@ -127,7 +128,8 @@ def impossible(request: Path, summaries: Paths, probes: Path) -> list[str]:
 def following(
     round: Round, request: Path, memo: Path, summaries: Paths, opening: Path | None = None
 ) -> EncodedStep:
-    asked, answers = _read(request), _Summaries(summaries)
+    asked, answers = _round(request, tuple(sorted(summaries.items())))
+    _round.cache_clear()
     totals = totals_of(asked, answers, _read(opening) if opening else None)
     step = Step(round.step, asked, round.asked, _read(memo), round.final, totals=totals)
     return _plan(next_step(step, answers))
@@ -191,15 +193,16 @@ def bundle(
 
 @lru_cache(maxsize=1)
 def _round(request: Path, summaries: tuple[tuple[str, Extent], ...]) -> tuple[Message, Mapping[str, Message]]:
-    """Score's summaries are held, since the worker that groups them usually combines them next."""
+    """Summaries are held, since the worker that groups them usually reads them next, unless bulky."""
     asked = _read(request)
     answers = _Summaries(dict(summaries))
-    return asked, dict(answers) if header_of(asked).step == "score" else answers
+    size = sum(each.size if each.size >= 0 else each.path.stat().st_size for _, each in summaries)
+    return asked, dict(answers) if header_of(asked).step == "score" or size <= _HELD_BYTES else answers
 
 
 def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
-    sealed = has_sums(Message.decode(request))
+    sealed = has_sums(step.request)
     return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
 
 
