@@ -53,8 +53,6 @@ async def run_study(dialler: Dialler, absent: list[str] | None = None) -> float:
 
 
 async def join(nodes: Nodes, dialler: Dialler, began: float, sites: int) -> None:
-    await dialler.call(routes.HEALTH)
-    print(f"first answer after {time.monotonic() - began:.1f} s")
     while True:
         health = await dialler.call(routes.HEALTH)
         if health.sites_online == sites and len(health.reachable) == health.replicas:

@@ -22,7 +22,7 @@ from fedeffect.identity.home import Home
 from fedeffect.identity.pki import Identity
 from fedeffect.identity.roles import Role
 from fedeffect.local.ports import LOOPBACK, Ports
-from fedeffect.wire import api, routes, site_api
+from fedeffect.wire import api, network_api, routes, site_api
 from fedeffect.wire.dial import Dialler
 from fedeffect.wire.endpoint import Rejected
 from fedeffect.wire.stream import ANSWERS_AT_ONCE
@@ -135,12 +135,22 @@ def lay_out(folder: Path, ports: Ports, replicas: int) -> Nodes:
     return Nodes(authority.enrol(folder / "ann", Identity("analyst", "ann")), homes)
 
 
+async def _confirm(authority: Authority, operator: Home) -> None:
+    """The ledger is a restored one, so it serves only on the authority's word."""
+    async with Dialler(operator, FOREVER_S) as dialler:
+        word = network_api.Confirmation(
+            era=(await dialler.call(routes.COORDINATORS)).era, revoked=(), accepts_loss=True
+        )
+        await dialler.call(
+            routes.CONFIRM, msgspec.structs.replace(word, signature=authority.signature(word.signed))
+        )
+
+
 @contextmanager
 def started(nodes: Nodes, sites: int, habits: Habits) -> Iterator[float]:
-    """Yields the time at which the coordinators were started."""
+    """Yields the time at which the sites were started."""
     folder = nodes.analyst.path.parent
     authority = Authority(folder / "authority")
-    homes = [authority.enrol(folder / f"site-{n}", Identity("site", f"site-{n}")) for n in range(sites)]
     with ExitStack() as stack:
 
         def start(target: object, *arguments: object) -> multiprocessing.Process:
@@ -153,6 +163,10 @@ def started(nodes: Nodes, sites: int, habits: Habits) -> Iterator[float]:
         nodes.coordinators = [start(_coordinator, home) for home in nodes.homes]
         for place, process in enumerate(nodes.coordinators):
             nodes.pin(process, place)
+        uvloop.run(_confirm(authority, authority.enrol(folder / "olga", Identity("operator", "olga"))))
+        print(f"first answer after {time.monotonic() - began:.1f} s")
+        homes = [authority.enrol(folder / f"site-{n}", Identity("site", f"site-{n}")) for n in range(sites)]
+        began = time.monotonic()
         for first in range(0, sites, SITES_A_PROCESS):
             start(_sites, homes[first : first + SITES_A_PROCESS], habits)
         yield began
