@@ -55,8 +55,11 @@ class ToyCompute:
 
     async def _read(self, summaries):
         await asyncio.sleep(self.took_s)
-        await packs.extents(self._ledger, summaries, packs.located.get({}))
-        return {site: self.parsed(await self._content(d)) for site, d in summaries.items()}
+        await packs.extents(self._ledger, summaries, slices := packs.located.get({}))
+        found = await packs.read_slices(
+            self._ledger, {d: slices[d] for d in summaries.values() if d in slices}
+        )
+        return {site: self.parsed(await self._content(found.get(d, d))) for site, d in summaries.items()}
 
     async def aside(self, analyst, work):
         return work()

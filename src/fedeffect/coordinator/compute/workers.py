@@ -42,7 +42,8 @@ from fedeffect.support.threads import Threads
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-REQUEST_CACHE_BYTES = 16 << 20
+REQUEST_CACHE_BYTES, MOST_REQUESTS = 16 << 20, 32
+"""With its layouts, a small request holds many times its bytes."""
 PLAN_CACHE_BYTES = 16 << 20
 ESTIMATE_CACHE_BYTES = 8 << 20
 SIZES_CACHED = 10_000
@@ -59,7 +60,7 @@ class Workers:
     def __init__(self, ledger: Ledger, pool: ProcessPool) -> None:
         self._ledger, self._pool = ledger, pool
         self._requests: AsyncCache[tuple[Message, int]] = AsyncCache(
-            REQUEST_CACHE_BYTES, lambda pair: pair[1]
+            REQUEST_CACHE_BYTES, lambda pair: max(pair[1], REQUEST_CACHE_BYTES // MOST_REQUESTS)
         )
         self._sizes: AsyncCache[int] = AsyncCache(SIZES_CACHED, lambda _: 1)
         self._plans: AsyncCache[EncodedStep] = AsyncCache(

@@ -125,38 +125,32 @@ class SiteService:
                 work = await self._work(site, poll)
             if work.cursor != poll.cursor:
                 return work
-            return await self._changed(site, poll, work, work, overtaken, began)
+            return await self.next_work(site, poll, work, overtaken, began)
 
     async def next_work(
-        self, site: str, poll: site_api.Poll, known: site_api.Work, overtaken: asyncio.Event
-    ) -> site_api.Work:
-        """For a site that has been sent `known`, and has yet to poll again."""
-        if overtaken.is_set():
-            raise Overtaken
-        return await self._changed(site, poll, known, await self._work(site, poll), overtaken, math.inf)
-
-    async def _changed(
         self,
         site: str,
         poll: site_api.Poll,
         known: site_api.Work,
-        work: site_api.Work,
         overtaken: asyncio.Event | None,
-        began: float,
+        began: float = math.inf,
     ) -> site_api.Work:
-        """The removal of an answered task is no change."""
-        tasks, news = known.tasks, (known.registered, known.lease, known.tally)
-        while True:
-            tasks = tuple(task for task in tasks if not self._has_answered(site, task))
-            left_s = began + self._hold_s(work) - now()
-            if (work.tasks, work.registered, work.lease, work.tally) != (tasks, *news) or left_s <= 0.002:
-                return work
+        """Waits for other work than `known`, or for the beat that `began`. A task's answer is no change.
+
+        A change from just before this call is found by the site's next poll.
+        """
+        work, tasks, news = known, known.tasks, (known.registered, known.lease, known.tally)
+        while (left_s := began + self._hold_s(work) - now()) > 0.002:
             if not (overtaken and overtaken.is_set()):
                 await self.work_changed.wait(min(left_s, hold_among(0) if tasks else api.MAX_HOLD_S), site)
             if overtaken and overtaken.is_set():
                 raise Overtaken
             await self._components.site_throttle()
+            tasks = tuple(task for task in tasks if not self._has_answered(site, task))
             work = await self._work(site, poll)
+            if (work.tasks, work.registered, work.lease, work.tally) != (tasks, *news):
+                break
+        return work
 
     def _takes_away(self, work: site_api.Work, poll: site_api.Poll) -> bool:
         """Whether the site would drop something, which it must not do on the word of a stale coordinator."""

@@ -52,9 +52,8 @@ class TaskBoard:
     async def tasks(self, site: str, poll: Poll) -> tuple[Task, ...]:
         """Oldest first, and late ones last. They are as of the moment when this returns."""
         held = {activity.study for activity in poll.activity if activity.state == "held"}
-        late = (
-            await self._late_tasks_of(site, LATE_TASKS + len(held)) if poll.protocol == api.PROTOCOL else []
-        )
+        is_late = poll.protocol == api.PROTOCOL and (self._late[site] or self._late_tasks.get(site))
+        late = await self._late_tasks_of(site, LATE_TASKS + len(held)) if is_late else []
         committee = self._components.seats.digest
         pending = sorted(self._pending[site].values(), key=lambda active: active.submitted.place)
         tasks = [active.task(site, committee) for active in pending if active.stage.format == poll.protocol]
