@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from msgspec import json, msgpack
+from msgspec import json, msgpack, structs
 
 from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.wire import api, routes, site_api
@@ -29,17 +29,23 @@ async def work_from(pipe):
     return json.decode(msgpack.decode(await pipe.receive(), type=Reply).body, type=site_api.Work)
 
 
-def test_each_change_of_work_is_pushed_with_no_further_poll(simulated):
+def test_a_change_of_work_is_pushed_with_no_further_poll_and_the_next_waits_for_one(simulated):
     @simulated
     async def _(net):
         await net.start(THREE)
         (site := net.sites["s1"]).stop()
         await (pipe := pipe_on(await connect(site, "a"))).send(POLL)
         assert (await work_from(pipe)).tasks == ()
-        for count in (1, 2):
-            await net.analyst.submit(str(count))
-            submitted_at = now()
-            assert len((await work_from(pipe)).tasks) == count and now() - submitted_at < 0.2
+        await net.analyst.submit("first")
+        submitted_at = now()
+        assert len((await work_from(pipe)).tasks) == 1 and now() - submitted_at < 0.2
+        await net.analyst.submit("second")
+        news = asyncio.create_task(work_from(pipe))
+        for seen in (1, 2):
+            await asyncio.sleep(2)
+            assert not news.done()
+            await pipe.send(structs.replace(POLL, seen=seen))
+        assert len((await news).tasks) == 2
 
 
 def test_an_answer_that_is_sent_again_after_a_cut_counts_once(simulated):
@@ -65,7 +71,9 @@ def test_a_site_that_reads_nothing_costs_no_more_as_it_sends_and_is_cut(simulate
 
         async def flood():
             for number in range(2000):
-                await pipe.send(POLL if sends == "polls" else answer(task, summary, number))
+                await pipe.send(
+                    structs.replace(POLL, seen=number) if sends == "polls" else answer(task, summary, number)
+                )
                 await asyncio.sleep(0.01)
 
         flooding = asyncio.create_task(flood())
@@ -122,4 +130,4 @@ def test_news_names_the_poll_that_it_rests_on(simulated):
         await asyncio.sleep(1)
         assert await poll(2) == (1, 1)
         await asyncio.sleep(1)
-        assert await poll(3) == (1, 2)
+        assert await poll(3) == (1, 3)

@@ -246,7 +246,9 @@ class SiteNode:
         answered = [key for key, job in self._scheduler.jobs.items() if job.state in ("sending", "answered")]
         self._take(work, told.asked_at)
         self._scheduler.keep_requests(told.requests)
-        if self._membership.standing == "answering" and told.asked_at >= self._term_began_at:
+        if told.asked_at < self._term_began_at:
+            self._cursor = ""  # so that the next poll is answered at once
+        elif self._membership.standing == "answering":
             self._catch_up.heard(work.horizon, self._scheduler.jobs, answered)
         await self._look_for_decisions()
         self._worker.waiting_to_seal.intersection_update(self._open_studies)

@@ -17,7 +17,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import cycle
 from pathlib import Path
-from time import time
+from time import monotonic, time
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
 from urllib.request import getproxies
@@ -215,10 +215,10 @@ class Dialler:
 
     async def poll(self, body: Body) -> Told:
         """Sends a site's poll on its stream, and gives the next work that its home pushes."""
-        clock = asyncio.get_running_loop().time
-        kept_s, self._polled_at = max(clock() - self._polled_at, 0.0), math.inf
+        began = monotonic()
+        kept_s, self._polled_at = max(began - self._polled_at, 0.0), math.inf
         told = await self._streamed(POLL, body, {"kept_s": kept_s - kept_s % SECONDS_STEP or None}, {})
-        self._polled_at = clock()
+        self._polled_at = monotonic() - kept_s * (told.asked_at < began)  # the home never read this poll
         for endpoint in self._opened.values():
             if endpoint is not self._endpoints[self._preferred]:
                 endpoint.end_stream()

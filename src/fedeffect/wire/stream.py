@@ -25,7 +25,7 @@ _MORE, _LAST = b"\x01", b"\x00"
 
 
 class Ask(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A call of the HTTP API, by its route's name."""
+    """A call of the HTTP API, by its route's name. A poll says how many replies with work it has `seen`."""
 
     number: int
     route: str
@@ -33,10 +33,11 @@ class Ask(msgspec.Struct, frozen=True, array_like=True, gc=False):
     query: dict[str, str]
     mark: str
     body: bytes
+    seen: int = 0
 
 
 class Reply(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A poll gets one when its work changes or its beat is due, and more at each change until the next poll.
+    """A poll gets one when its work changes or its beat is due, and another at a change before the next.
 
     `requests` has the small requests of its new tasks, in gzip, by hash.
     """
@@ -111,6 +112,7 @@ class SiteEnd:
         self._answers: dict[int, asyncio.Future[Reply]] = {}
         self._polled_at: dict[int, float] = {}
         self._news: Reply | None = None
+        self._received = self._seen = 0
         self._stirred = asyncio.Event()
         self.reading = asyncio.create_task(self._read())
         """Cancel it to end the stream."""
@@ -141,7 +143,7 @@ class SiteEnd:
     async def poll(self, ask: Ask, now: float) -> tuple[Reply, float]:
         """The latest news, and the `now` of the poll that it answers, which may be an earlier one."""
         self._polled_at[ask.number] = now
-        await self._send(ask)
+        await self._send(msgspec.structs.replace(ask, seen=self._seen))
         while (news := self._news) is None or (news.status != 200 and news.number != ask.number):
             self._require_open()
             self._stirred.clear()
@@ -150,7 +152,7 @@ class SiteEnd:
                 await self._stirred.wait()
             finally:
                 timer.cancel()
-        self._news = None
+        self._news, self._seen = None, self._received
         self._polled_at = {number: at for number, at in self._polled_at.items() if number >= news.number}
         return news, self._polled_at[news.number]
 
@@ -174,7 +176,7 @@ class SiteEnd:
             elif reply.number in self._polled_at:
                 if self._news and sum(map(len, self._news.requests.values())) < MESSAGE_BYTES:
                     reply.requests.update(self._news.requests)
-                self._news = reply
+                self._news, self._received = reply, self._received + (reply.status == 200)
                 self._stirred.set()
 
     def _end(self, reading: "asyncio.Task[None]") -> None:

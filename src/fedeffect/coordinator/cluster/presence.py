@@ -57,8 +57,8 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     machine: str = ""
     lacking: tuple[str, ...] = ()
     stands_by: bool = False
-    kept_s: float = 0.0
-    """How much of the gap before its poll was the site's own doing."""
+    kept_s: float | None = 0.0
+    """How much of the gap before its poll was the site's own doing, unless this was no poll."""
     held_for: dict[str, HeldFor] = {}
     beside: tuple[tuple[float, "Workload"], ...] = ()
     """Only between coordinators: the sightings of the site's other machines."""
@@ -127,6 +127,7 @@ class Presence:
         self._order: dict[str, int] = {}
         """The position of each site's latest sighting, oldest first."""
         self.position = 0
+        self._polled_at: dict[str, float] = {}
         self._answered: dict[str, float] = {}
         self._slow_at: dict[str, float] = {}
         """When a study last left each site behind."""
@@ -165,12 +166,14 @@ class Presence:
     def polled(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> Iterator[None]:
         """Wraps the answering of a poll. The site sends no other heartbeat until this ends."""
         self.hear(site, poll, now, kept_s)
+        self._polled_at[site] = now
         with self.attending(site, now + self.hold_s):
             yield
-        if self._heard[site][0] == now:  # or it has polled again, here or elsewhere
+        if self._polled_at[site] == now and site not in self._elsewhere:  # or it has polled again
             self._awaited[site] = waiting.now()
 
-    def hear(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> None:
+    def hear(self, site: str, poll: Poll, now: float, kept_s: float | None) -> None:
+        """`kept_s` is None if the poll is an old one, and only part of an answer has come since."""
         tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
             tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
@@ -186,7 +189,7 @@ class Presence:
         latest, *rest = sorted([(at, workload), *others], key=lambda each: -each[0])[:MOST_MACHINES]
         self._heard[site] = latest
         self._beside[site] = [each for each in rest if latest[0] - each[0] < ABANDONED_S]
-        if latest[0] == at and site in self._awaited:
+        if latest[0] == at and site in self._awaited and workload.kept_s is not None:
             self._gaps.note(site, gap_s := max(at - self._awaited.pop(site), 0.0), at)
             self.link.note(site, max(gap_s - workload.kept_s, 0.0), at)
         self._order.pop(site, None)

@@ -35,7 +35,7 @@ class Guard(Protocol):
 
 
 class HomeEnd:
-    """A site that reads slowly is sent only its latest work, once it has read the last."""
+    """A site that reads slowly is sent no more work until it has caught up."""
 
     def __init__(
         self, coordinator: Coordinator, guard: Guard, carry: Carry, call: Call, socket: Socket
@@ -49,6 +49,7 @@ class HomeEnd:
         self._ask: Ask | None = None
         self._poll: site_api.Poll | None = None
         self._work: site_api.Work | None = None
+        self._sent = 0
         self._told: set[tuple[str, int]] = set()
 
     async def run(self) -> None:
@@ -75,7 +76,7 @@ class HomeEnd:
     def _on_frame(self, has_more: bool) -> None:
         if has_more and self._poll and now() > self._heard_at + HEARD_AGAIN_S:
             self._heard_at = now()
-            self._coordinator.components.presence.hear(self._site, self._poll, now())
+            self._coordinator.components.presence.hear(self._site, self._poll, now(), None)
 
     async def _answer(self, route: routes.Route, ask: Ask) -> None:
         await self._reply(ask, await self._guard.streamed(route, replace(self._call, ask=ask)))
@@ -89,14 +90,23 @@ class HomeEnd:
         await self._pipe.send(Reply(ask.number, response.status, headers, response.body, requests or {}))
 
     async def _push(self) -> None:
+        """At most two replies are on their way, so a narrow link carries no news that has gone stale."""
         while await self._polled.wait():
             self._polled.clear()
-            call = replace(self._call, ask=self._ask)
-            with suppress(Overtaken, Unavailable, MissingFile):  # the next poll is told the cause
-                is_told = await self._tell(call, self._answer_poll)
-                while is_told and self._poll and self._work:
+            if (ask := self._ask) is None or ask.seen < self._sent:
+                continue  # the site polls again once it has taken the reply that this crossed
+            call = replace(self._call, ask=ask)
+            response = await self._guard.streamed(routes.POLL, call, self._answer_poll)
+            if response.status != 200:
+                await self._reply(ask, response)
+            elif self._poll and self._work:
+                await self._tell(ask, response)
+                with suppress(Overtaken, Unavailable, MissingFile):  # the next poll is told the cause
                     self._work = await self._sites.next_work(self._site, self._poll, self._work, self._polled)
-                    is_told = await self._tell(call, self._latest_work)
+                    if (
+                        response := await self._guard.streamed(routes.POLL, call, self._latest_work)
+                    ).status == 200:
+                        await self._tell(ask, response)
 
     async def _answer_poll(self, call: Call) -> site_api.Work | None:
         self._poll, self._heard_at = await call.body(site_api.Poll), now()
@@ -111,19 +121,13 @@ class HomeEnd:
     async def _latest_work(self, _: Call) -> site_api.Work | None:
         return self._work
 
-    async def _tell(self, call: Call, handler: Handler) -> bool:
-        """Sends the work that the handler gives, or else why there is none."""
-        assert call.ask is not None
-        response = await self._guard.streamed(routes.POLL, call, handler)
-        if response.status != 200:
-            await self._reply(call.ask, response)
-        elif self._work and self._poll:
-            tasks = {(task.study, task.round): task for task in self._work.tasks}
-            known, self._told = self._told | {(a.study, a.round) for a in self._poll.activity}, {*tasks}
-            fresh = [task for key, task in tasks.items() if key not in known]
-            await self._reply(call.ask, response, await self._carry(fresh) if fresh else None)
-            return True
-        return False
+    async def _tell(self, ask: Ask, response: web.Response) -> None:
+        assert self._work is not None and self._poll is not None
+        tasks = {(task.study, task.round): task for task in self._work.tasks}
+        known, self._told = self._told | {(a.study, a.round) for a in self._poll.activity}, {*tasks}
+        fresh = [task for key, task in tasks.items() if key not in known]
+        self._sent += 1
+        await self._reply(ask, response, await self._carry(fresh) if fresh else None)
 
     async def _pulse(self) -> None:
         """A coordinator that cannot serve sends none, so its sites ask why, and move on."""
