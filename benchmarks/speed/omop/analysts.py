@@ -1,8 +1,11 @@
 """Submits each arrival as its analyst, audits the answer, and compares every estimate with the truth."""
 
+import asyncio
+import subprocess
 import sys
 import tempfile
 import time
+import timeit
 import traceback
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -25,6 +28,7 @@ from fedeffect.client import Client
 from fedeffect.client.result import Result
 from fedeffect.combining.bundle import audit
 from fedeffect.synth import omop
+from fedeffect.wire.dial import Dialler
 
 PATIENCE_S = 120.0
 LONGEST_S = 3600.0  # after which a study counts as failed
@@ -78,6 +82,8 @@ class Analysts:
             studies = self._submit(arrival)
             with ThreadPoolExecutor(min(len(studies), FOLLOWED_AT_ONCE)) as threads:
                 list(threads.map(follow, arrival.questions(), studies))
+            if arrival.kind == "screen":
+                self._time_reading(ANALYSTS[arrival.analyst], studies[0])
 
     @contextmanager
     def _recording_errors(self, arrival: Arrival, study: str) -> Iterator[None]:
@@ -130,6 +136,36 @@ class Analysts:
         else:
             answer.covered = result.totals.rows / answer.patients
         return answer
+
+    def _time_reading(self, analyst: str, member: str) -> None:
+        """Each way to read the whole screen, twice, since a coordinator's first reading fills its cache."""
+        home = self.fleet.home(analyst)
+
+        async def page() -> None:
+            async with Dialler(home, PATIENCE_S) as dialler:
+                await dialler.page(f"/console/series?id={id}")
+
+        def command(*words: object) -> None:
+            whole = [sys.executable, "-m", "fedeffect", *map(str, words), "--home", str(home.path)]
+            subprocess.run(whole, stdout=subprocess.DEVNULL)
+
+        with self._client(analyst) as client, tempfile.TemporaryDirectory() as folder:
+            id = client.show(member).status.series
+            readings = {
+                "Python, table": lambda: client.series.show(id).table(),
+                "console": lambda: asyncio.run(page()),
+                "list": partial(command, "list"),
+                "show": partial(command, "show", id),
+                "export, CSV": partial(command, "export", id, "--out", f"{folder}/x.csv"),
+                "export, Parquet": partial(command, "export", id, "--out", f"{folder}/x.parquet"),
+                "report": partial(command, "report", id, "--out", f"{folder}/x.html"),
+            }
+            for name, read in readings.items():
+                print(
+                    f"{name}:",
+                    *(f"{each:.1f} s" for each in timeit.repeat(read, number=1, repeat=2)),
+                    flush=True,
+                )
 
     def _audits(self, auditors: Executor, result: Result) -> bool:
         with self._client("auditor") as auditor, tempfile.TemporaryDirectory() as folder:
