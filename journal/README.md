@@ -112,6 +112,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 | [event-store](event-store.md) | How are OMOP tables kept, so that a cohort takes seconds? Which other sources are read? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
+| [episodes](episodes.md) | How do one study file's keys and ATLAS's cohort definitions share one set of rules? |
 | [hospital-stays](hospital-stays.md) | How are transfers, discharge and readmission read from OMOP tables? |
 | [dictionary](dictionary.md) | How is a column's meaning declared, and not guessed? |
 | [declarations](declarations.md) | Who says which reading of a table is right, and what does a result say until then? |

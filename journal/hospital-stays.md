@@ -34,8 +34,45 @@ One interval was twice as wide, with a warning. That was not traced.
 
 These were weighed by reasoning, and only the first column was built.
 
-## Not built
+## Every stay as a row
 
-`episodes = "all"`. The compiler joins on the person throughout, and the sums for the history bound one row a patient, so both must learn of repeated rows first. A study that asks for it is refused for its unknown key.
+`episodes = "all"` keys the compiler on the person and day 0. A patient's rows share her key, so folds, floors, variances and the budget treat them as they do a flat table's repeated rows.
 
-**Tests:** `tests/omop/test_stays.py` compares 400 random patients with the rules written out for one, for two gaps and both origins.
+| Choice | Other way | Why |
+|---|---|---|
+| The sparse stage is fitted on one random row of each patient, and scores all | Weigh each row by one over her rows, in each sum | Every sum that hides a row then hides her, including sums that are added later. The other way needed a change to six sums in a file that was being rewritten |
+| The history's balance gives each row its share of her limit, and is scaled by the rows that the noise hides | One row each here too | The weights balance all rows, so a sample of one row each would show imbalance that is not there |
+| Transfers are left out for each row, by a view | Delete them from the matches | One record is a row's readmission and the next row's entry. Dropping the deletion altogether was wrong, though: the account then took the entry stay for a rough-dated outcome. A replay of 338 recorded cohorts found that |
+| Coverage counts patients: a site's rows over the network's mean | Count an absent site at four stays for each patient | Sites register only patients. A factor is no bound, and it would triple an absent site's share in an ordinary study |
+
+These were weighed by reasoning, and only the first column was built.
+
+### A patient with 60 stays showed in the others' weights
+
+A test adds one such patient to a hospital of 2,500, and compares every sum with its noise. Her own rows were within the limit of 2.5. But the fits counted each of her rows, so she moved everyone else's weights. Flat tables with repeated rows had the same fault.
+
+| Largest move, in deviations of the noise | A patient with 1 stay | With 60 | With 60, counted as at most 3 or 4 patients |
+|---|--:|--:|--:|
+| A fit's gradient | Under 1.5 | 28 | 2.0 |
+| A fit's curvature | 40 | 661 | 49 |
+| Any sum of Score | Under 1.5 | 18.7 | 2.5 |
+
+Each is one draw. The last column is with a limit of 4 rows. What was kept is three times the site's mean number of rows, so that a table in which everyone has 20 rows is fitted as before; it gave 2.5 in Score too, and at 9,000 patients.
+`Sample.room` holds it, for the regressions and for balancing. My wrong guess was that the flat path already counted patients everywhere, so that only the histories needed care. The test found it only when a change of the noise took one sum to 2.74.
+The fits' noise is scaled to a usual patient and is no bound, as the first column shows. The search for terms at a site still reads all of her rows.
+
+### Trials
+
+`python -m benchmarks.accuracy.omop.stays`: 12,000 patients at eight hospitals, 104 draws a run, which take the eight mixes of the three traits in turn. Figures are per 1,000.
+
+| First seed | Code | Covers | Bias | Standard deviation | Width | Subgroups | Profiles | Hospitals |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 100 | Before the limit above | 98% | -0.4 | 7.1 | 29 | 93% | Not measured | 97% |
+| 300 | The same, with fewer rounds | 96% | -1.7 | 7.3 | 28 | 96% | 96% | 97% |
+| 500 | With the limit | 97% | 1.3 | 6.4 | 29 | 94% | 96% | 98% |
+
+The first run's profiles covered 50%, which was the benchmark's fault: it compared them in a shuffled order.
+
+The one wide interval of the first section is probably explained. That generator has measurements only on day 0, so the table seems to begin a year late, and some sites count as lacking it. The same warning came up in the first draft of `omop-stays`.
+
+**Tests:** `tests/omop/test_stays.py` compares random patients with the rules written out for one. `tests/omop/test_readmission.py` has the frequent patient.
