@@ -20,7 +20,8 @@ class Care(NamedTuple):
     ratio: float = 0.6  # of the event's hazards, once the drug is started
     at_home: float = -0.7  # added to the log odds of starting after discharge
     daily_loss: float = 0.003
-    starts_first: bool = False  # whether a day's events come after its starts, and the drug acts on them
+    starts_first: bool = False  # whether a day's events come after its starts
+    acts_at_once: bool = True  # on those events
     answering: float = 0.0  # the chance that an event brings a start on its own day
 
 
@@ -30,6 +31,7 @@ CARE = {
     "grace-same-day": Care(starts_first=True),
     "grace-same-day-null": Care(starts_first=True, ratio=1.0),
     "grace-same-day-harm": Care(starts_first=True, ratio=1.6),
+    "grace-next-day": Care(starts_first=True, acts_at_once=False),
     "grace-week": Care(days=6),
     "grace-small": Care(sizes=(150,) * 12 + (60,) * 5),
     "grace-large": Care(sizes=(40_000, 25_000, 12_000)),
@@ -72,7 +74,7 @@ def _lived(draw, size, care, keenness, strategy=None):
             starts = (starts | (day == care.days)) & bool(strategy)
         starts &= (start > day) & (death > day) & (day <= care.days)
         death[(death > day) & (lots[0] < 0.001 * early * np.exp(risk))] = day
-        is_on_drug = (start < day) | (starts & care.starts_first)
+        is_on_drug = (start < day) | (starts & care.starts_first & care.acts_at_once)
         hazard = 0.003 * early * np.exp(risk) * np.where(is_on_drug, care.ratio, 1.0)
         event[(event > day) & (death > day) & (lots[1] < hazard)] = day
         start[starts & (care.starts_first | ((death > day) & (event != day)))] = day

@@ -34,6 +34,10 @@ class Pooled:
     repeats: float = 1.0
     """What variances are multiplied by, since several sites hold the same patients."""
 
+    @property
+    def _widening(self) -> float:
+        return self.repeats * (self.plan.widening or 1.0)
+
     @cached_property
     def part(self) -> Callable[[str], Noisy | None]:
         return cache(self._part)
@@ -93,7 +97,7 @@ class Pooled:
         if part is None or measure.whom.is_barred:
             return None
         known = self._expectations(measure)
-        inflation = self.repeats * self._inflation(measure, len(part.sites))
+        inflation = self._widening * self._inflation(measure, len(part.sites))
         known = replace(known, inflation=inflation, shares_denominator=self.plan.has_frequent_patients)
         arms = two_arms(part, known)
         if arms and (effects := self.part(f"effects {measure.name}")):
@@ -152,7 +156,7 @@ class Pooled:
             usual_weight=measure.usual_weight,
             spread=None if measure.is_risk else measure.what.spread,
             clusters=self._clusters(measure),
-            inflation=self.repeats,
+            inflation=self._widening,
             most_weight=2.0 if measure.has_swings and not self.plan.rows_in_cluster else np.inf,
         )
 

@@ -77,9 +77,9 @@ class Score(score.Score):
             plain = np.where(~is_own & (last[entries] == grace - 1), lowered[ended], 1.0)
             is_weighted = ~rows.treated | waited
             refinement = np.where(rows.treated, 1.0, -1.0) * (weights - coarse) * is_weighted * (ended == 0)
-            residuals = rows.labels[OUTCOME] - in_own_arm(rows.treated, fitted.means["outcome"])
+            expected = in_own_arm(rows.treated, fitted.means["outcome"])
             evidence = np.zeros_like(fitted.evidence)
-            evidence[-1] = refinement * residuals * rows.known[OUTCOME]
+            evidence[-1] = refinement * (rows.labels[OUTCOME] - expected) * rows.known[OUTCOME]
             # Overlap is judged by the chances that the weights invert, wherever those are slight.
             described = fitted.described.clip(TAILS[1], 1 - TAILS[1])
             described = np.where(waiting < TAILS[1], 1 - waiting, described)

@@ -41,5 +41,5 @@ class Words(words.Words):
         yield from self.outcomes()
 
     def allowance(self) -> Iterator[str]:
-        yield "The variance is by patient, and takes the weights as known."
+        yield "The variance is by patient. It was raised by a fifth, for errors in the weights."
         yield from super().allowance()

@@ -188,6 +188,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """The design's own figures from the Census."""
     design_effects: tuple[Annotated[float, Meta(ge=1)], Annotated[float, Meta(ge=1)]] | UnsetType = UNSET
     """Each arm's, if the design has measured its own weights."""
+    widening: Annotated[float, Meta(ge=1)] | UnsetType = UNSET
+    """It multiplies sampling variances, for the errors in such weights."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
