@@ -198,3 +198,30 @@ def test_failing_sites_cost_one_study_seconds_and_the_next_almost_nothing(simula
         assert await timed("b") < healthy_s + 8
         await asyncio.sleep(10)
         assert await timed("c") < healthy_s + 1
+
+
+@pytest.mark.parametrize(
+    ("away", "took_s", "missed"),
+    [((), 22, ()), (("s0",), 22, ("s0", "x")), (("s0",), 14, ("s0",)), (("s0", "s1", "s2", "s3"), 22, None)],
+)
+def test_only_a_plan_that_lacks_a_site_anyway_hurries_and_not_so_far_as_to_lack_half(
+    simulated, away, took_s, missed
+):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start({f"s{at}": {"rows": 1000, "took_s": 10} for at in range(9)} | {"x": {"rows": 1000}})
+        net.sites["x"].took_s = took_s
+        for site in away:
+            net.sites[site].stop()
+        study = await net.analyst.submit("k")
+        status = await net.analyst.until(study, lambda status: status.progress.round > 1)
+        assert status.missed_planning == (away if missed is None else missed)
+
+
+def test_slow_sites_that_have_answered_do_not_lengthen_a_hurried_round():
+    sizes = {f"s{at}": 1000 * at for at in range(1, 13)}
+    paces = [RoundPace("s/1", "profile", sizes, 0) for _ in range(2)]
+    for site, rows in [*sizes.items()][:-1]:
+        paces[0].summarised(site, rows / 1000, 0)
+        paces[1].summarised(site, rows / 1000 * (5 if site in ("s5", "s11") else 1), 0)
+    assert paces[0].hurried_s() == paces[1].hurried_s() == pytest.approx(1 + 1.5 * 12.25)

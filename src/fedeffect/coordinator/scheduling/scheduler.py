@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple, Protocol
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.scheduling import admission, rounds
 from fedeffect.coordinator.scheduling.agenda import Agenda
-from fedeffect.coordinator.scheduling.stragglers import LEAST_PATIENCE_S, UNABLE
+from fedeffect.coordinator.scheduling.stragglers import BRIEF_S, LEAST_PATIENCE_S, UNABLE
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
@@ -27,6 +27,8 @@ IDLE_LOOKS_A_TICK = 20
 """Studies that only wait are looked at in turn, at this rate, and whenever an answer comes."""
 BACKLOG = 3
 """A site that holds up this many studies has a queue of them, since it computes two at once."""
+MOST_HURRIED = 0.45
+"""The share of the patients that haste may leave out of a plan. With over a half, it could be made again."""
 LATE_GATHER_S = 5.0
 """A late answer waits this long for any others, so that they share one version."""
 HELD_LOOK_S = 1.0
@@ -192,6 +194,7 @@ class Scheduler:
             active.revises or now < active.deadline or not active.can_spare(owed)
         ):
             return True
+        self._hurry(active, now)
         silent = sorted(active.silent, reverse=True)  # the last to be told is likely to answer last
         sites = (site for site in silent if self._may_answer(active, site))
         active.awaited = active.stragglers.awaited(sites, active.can_spare, self._presence, now)
@@ -205,6 +208,23 @@ class Scheduler:
             return True
         patience_s = LEAST_PATIENCE_S + self._presence.lag_s
         return bool(active.awaited) and now < max(active.deadline, active.met_at + patience_s)
+
+    def _hurry(self, active: ActiveStudy, now: float) -> None:
+        """A first plan that goes without some site anyway has less patience with the others.
+
+        Its digest is its own in any case, and each second before Score is one in which a site can fail.
+        """
+        stragglers, pace = active.stragglers, active.stragglers.pace
+        if pace.step in ("census", "score") or active.submitted.dry_run or active.stage.plans > 1:
+            return
+        if now < pace.opened_at + BRIEF_S or now < pace.opened_at + pace.hurried_s():
+            return
+        unable = (site for site in active.silent if not self._is_able(active, site, now))
+        if lacking := {*active.stage.missed_planning, *stragglers.left_behind, *unable}:
+            for site in stragglers.overdue(active.silent, self._presence, now):
+                if rounds.share_of(lacking | {site}, active.participants) <= MOST_HURRIED:
+                    lacking.add(site)
+                    stragglers.leave(site, self._presence, now)
 
     def _is_able(self, active: ActiveStudy, site: str, now: float) -> bool:
         return self._presence.doing(site, active.stragglers.pace.task, now) not in UNABLE

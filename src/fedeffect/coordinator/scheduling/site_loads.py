@@ -7,9 +7,9 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
-from statistics import median_low
 
 from fedeffect.coordinator.cluster.presence import Presence
+from fedeffect.coordinator.scheduling.stragglers import line_through
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.wire.api import SECONDS_STEP
 from fedeffect.wire.network_api import HISTORY_STEP_S, HISTORY_STEPS, History
@@ -80,7 +80,7 @@ class SiteLoads:
         rows |= {site: count for site, count in told if count}
         if not (timed := [(rows[site], each) for site, each in seconds.items() if site not in active.silent]):
             return
-        fixed_s, a_row_s = _line_through(timed)
+        fixed_s, a_row_s = line_through(timed)
         for site, computed_s in seconds.items():
             usual_s = fixed_s + a_row_s * rows[site]
             if site not in active.silent or computed_s > usual_s:
@@ -96,15 +96,3 @@ class SiteLoads:
                 for site in active.silent:
                     found[site].append(active.id)
         return found
-
-
-def _line_through(points: list[tuple[int, float]]) -> tuple[float, float]:
-    """Seconds against rows, through the medians of the smallest and the largest thirds (Tukey)."""
-    points, third = sorted(points), math.ceil(len(points) / 3)
-    (few, short_s), (many, long_s) = (
-        map(median_low, zip(*each, strict=True)) for each in (points[:third], points[-third:])
-    )
-    if many < 2 * few:
-        return median_low(seconds for _, seconds in points), 0.0
-    a_row_s = min(max((long_s - short_s) / max(many - few, 1), 0.0), long_s / max(many, 1))
-    return max(long_s - a_row_s * many, SECONDS_STEP / 2), a_row_s

@@ -11,7 +11,8 @@ import logging
 import math
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from statistics import median_low
 
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.wire.api import SECONDS_STEP
@@ -39,7 +40,21 @@ AILING_S = 8.0
 """Any site may ail by at most this. One that another study has lately left behind starts with so much."""
 STALLED_S = 30.0
 """A task that is queued or on its way is given up when neither its site nor its round moves for this long."""
+HURRIED_AT = 1.5
+"""A plan that lacks a site anyway gives each other this multiple of what the largest should need."""
 UNABLE = ("offline", "stuck", "held")
+
+
+def line_through(points: list[tuple[int, float]]) -> tuple[float, float]:
+    """Seconds against rows, through the medians of the smallest and the largest thirds (Tukey)."""
+    points, third = sorted(points), math.ceil(len(points) / 3)
+    (few, short_s), (many, long_s) = (
+        map(median_low, zip(*each, strict=True)) for each in (points[:third], points[-third:])
+    )
+    if many < 2 * few:
+        return median_low(seconds for _, seconds in points), 0.0
+    a_row_s = min(max((long_s - short_s) / max(many - few, 1), 0.0), long_s / max(many, 1))
+    return max(long_s - a_row_s * many, SECONDS_STEP / 2), a_row_s
 
 
 class RoundPace:
@@ -47,10 +62,13 @@ class RoundPace:
 
     def __init__(self, task: str, step: str, rows: Mapping[str, int], now: float) -> None:
         """`rows` has every site that the round asks."""
-        self.task, self.moved_at = task, now
+        self.task, self.opened_at, self.moved_at = task, now, now
         self.seconds: dict[str, float] = {}
         self.elsewhere_s: dict[str, float] = {}
         """How long the round has stood still while each silent site computed another study's task."""
+        self.queued_s: dict[str, float] = {}
+        """How long it has waited behind other tasks, at each site that was lately slow."""
+        self._hurried_s: float | None = None
         self.step, self._rows = step, rows
         self._bulk_rows = BULK * sum(rows.values())
         self._answered: list[tuple[float, int]] = []
@@ -61,7 +79,15 @@ class RoundPace:
         self.elsewhere_s.pop(site, None)
         insort(self._answered, (computed_s, self._rows[site]))
         self.moved_at = now
-        self._keeping_up = None
+        self._keeping_up = self._hurried_s = None
+
+    def hurried_s(self) -> float:
+        """The longest that a plan which lacks a site lets another take. Slow sites that have answered do not
+        lengthen it, as they do the pace."""
+        if self._hurried_s is None and self._is_half_done:
+            fixed_s, a_row_s = line_through([(rows, s + SECONDS_STEP) for s, rows in self._answered])
+            self._hurried_s = BRIEF_S + HURRIED_AT * (fixed_s + a_row_s * max(self._rows.values()))
+        return self._hurried_s or math.inf
 
     def is_bulk(self, site: str) -> bool:
         return self._rows[site] >= self._bulk_rows
@@ -131,6 +157,15 @@ class Stragglers:
     def has_kept_up(self, site: str) -> bool:
         return not (site in self.left_behind or site in self._lag_s or self.pace.lag_s(site))
 
+    def overdue(self, sites: Iterable[str], presence: Presence, now: float) -> Iterator[str]:
+        """The working ones that have had the round's `hurried_s`."""
+        pace = self.pace
+        for site in sorted({*sites} - self.left_behind):
+            if self._is_working(site, presence, now):
+                computed_s = presence.workload(site, pace.task).computing.get(pace.task, 0.0)
+                if pace.queued_s.get(site, 0.0) + computed_s > pace.hurried_s():
+                    yield site
+
     def awaited(
         self, silent: Iterable[str], can_spare: Callable[[set[str]], bool], presence: Presence, now: float
     ) -> set[str]:
@@ -160,12 +195,13 @@ class Stragglers:
             if self.pace.step == "census":  # its work there is most of Score's, and its counts fix the plan
                 ailing.clear()
         for site in sorted(lagging | ailing):
-            self.left_behind.add(site)
-            presence.found_slow(site, now)
-            log.info(
-                "straggler", extra={"site": site, "task": self.pace.task, "lag_s": self.pace.lag_s(site)}
-            )
+            self.leave(site, presence, now)
         return working - self.left_behind
+
+    def leave(self, site: str, presence: Presence, now: float) -> None:
+        self.left_behind.add(site)
+        presence.found_slow(site, now)
+        log.info("straggler", extra={"site": site, "task": self.pace.task, "lag_s": self.pace.lag_s(site)})
 
     def _is_working(self, site: str, presence: Presence, now: float) -> bool:
         """Also takes the seconds in the site's last heartbeat."""
@@ -183,4 +219,6 @@ class Stragglers:
         pace.elsewhere_s[site] = min(max(computing.values(), default=0.0), seen_until - pace.moved_at)
         if presence.is_slow(site, now):  # its queue is no excuse
             pace.seconds[site] = pace.elsewhere_s[site]
+            if computing:
+                pace.queued_s[site] = seen_until - pace.opened_at
         return seen_until - max(pace.moved_at, presence.last_moved(site)) < STALLED_S
