@@ -1,5 +1,6 @@
 """A grace period, against its rules written out for one patient, and against cloning the pooled rows."""
 
+import math
 import random
 
 import numpy as np
@@ -7,11 +8,20 @@ import pytest
 
 from benchmarks.accuracy.designs import grace, tables
 from benchmarks.accuracy.designs.worlds import WORLDS, drawn, estimated
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.console.form import values as form
 from fedeffect.console.paper.protocol import protocol
 from fedeffect.designs.rows import rows_of
+from fedeffect.exact.message import Message
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.learner.sparse.request import Request
+from fedeffect.messages.protocol import Limits
+from fedeffect.messages.request import header_of
+from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.sections import sections_of
+from fedeffect.messages.summaries import sealed_layout
+from fedeffect.site import answers
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.events import Cells
 from fedeffect.study.parse import parse_study
@@ -161,3 +171,30 @@ def test_the_outcome_can_be_a_measure(tmp_path):
     estimate = run_study(parse_study(study), sites).estimate
     assert estimate.effect.estimate == pytest.approx(-0.03, abs=0.04)
     assert estimate == run_study(parse_study(study), sites, threads=3).estimate
+
+
+def test_a_patient_moves_the_sums_as_one_however_many_her_days_and_arms(tmp_path):
+    care = grace.Care(days=6)
+    study, (hospital, rows) = grace.study(care), grace.hospital(np.random.default_rng(0), 2500, care)
+    requests = []
+
+    def compiled(name):
+        hospital.write(tmp_path / name)
+        return cdm.compiled(tmp_path / name, tmp_path, study)
+
+    def noting(ask, *sites):
+        requests.extend(each.request for each in sections_of(Message.decode(ask.args[0])))
+        return map(ask, *sites)
+
+    def sums(table):
+        given = "site", table, Limits(mu=math.inf), Workspace(table.folder / "work")
+        return [answers.answer(each, *given).sums / sealed_layout(each).noise_steps for each in asked]
+
+    run_study(parse_study(study), {"site": (table := compiled("all"))}, mapper=noting)
+    asked = [each for each in requests if Request.of(each) or header_of(each).step in ("census", "score")]
+    before = sums(table)
+    for kind in ("event == 5 and start > 6", "start == 6 and event < 30"):
+        hospital.forget(place := int(rows.query(kind).index[0]))
+        after = sums(compiled(str(place)))
+        moves, before = np.concatenate(after) - np.concatenate(before), after
+        assert np.abs(moves).max() <= FURTHEST

@@ -49,6 +49,11 @@ class Hospital:
         parts = self._tables[_TABLES[concept // 100][1]]
         parts[:] = [parts[0].slice(0, 0)]
 
+    def forget(self, place: int) -> None:
+        """One patient."""
+        for parts in self._tables.values():
+            parts[:] = [each.filter(each["person_id"].to_numpy() != place + 1) for each in parts]
+
     def write(self, folder: Path) -> None:
         folder.mkdir(parents=True)
         ids = sorted(self._concepts)

@@ -24,7 +24,7 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.learner.search.fit_sample import FitSample, codes_of
 from fedeffect.messages.learner.linear import Features, Index, Linear
 from fedeffect.messages.learner.models import Basis
-from fedeffect.messages.learner.regressions import EVENT, OUTCOME, Problem
+from fedeffect.messages.learner.regressions import EVENT, OUTCOME, TREATMENT, Problem
 
 Result = TypeVar("Result")
 
@@ -71,9 +71,10 @@ class Sample:
         patients = np.sum(list(each_block(read, _spans(count, block_rows(width)), cohort.workspace)), axis=0)
         if patients.sum() < count:
             patient = np.cumsum(first)
-            most = max(_MOST_PATIENTS * count / patient[-1], _MOST_PATIENTS * (problem.usual_rows or 0))
-            room = np.minimum(most / np.bincount(patient)[patient], 1.0)
-            worth *= np.minimum(FitSample(cohort, tuple(range(len(labels))), count).shares[:, None], room)
+            sizes, most = np.bincount(patient)[patient], _MOST_PATIENTS * count / patient[-1]
+            room = np.minimum(max(most, _MOST_PATIENTS * (problem.usual_rows or 0)) / sizes, 1.0)
+            for m, share in enumerate(FitSample(cohort, tuple(range(len(labels))), count).shares):
+                worth[m] *= np.minimum(share, room if m == TREATMENT else most / sizes)
         exposure = np.zeros(0)
         for m, model in enumerate(problem.models):
             if model.name == EVENT:

@@ -36,7 +36,7 @@ class Problem(msgspec.Struct, frozen=True):
     estimand: Estimand
     trim: tuple[float, float] | None = None
     usual_rows: int | msgspec.UnsetType = msgspec.UNSET
-    """So many of one patient's are never unusual, since her labels decide their number."""
+    """In the treatment's model, so many of one patient's are usual: her labels decide their number."""
 
     @property
     def guides(self) -> tuple[int, ...]:
