@@ -157,6 +157,16 @@ def test_what_cannot_be_translated_or_told_is_refused_by_name(tmp_path, document
     assert (result.exit_code, result.stdout) == (2, "") and named in result.stderr
 
 
+@pytest.mark.parametrize("wrap", [dict, json.dumps])
+def test_a_definition_saved_from_webapi_is_read_and_an_unknown_id_is_named(tmp_path, wrap):
+    document = {"id": 5, "name": "A cohort", "expression": wrap(definition(event(codeset=HIV_CODE)))}
+    result = listed(tmp_path, document, cdm.Database().patient(7, *RECORDS))
+    assert (result.exit_code, result.stdout) == (
+        0,
+        "person_id,start,end\n",
+    ) and "nothing: 28." in result.stderr
+
+
 def in_study(name, document, **changes):
     return cdm.study(concepts={name: {"atlas": json.dumps(document)}}, **changes)
 

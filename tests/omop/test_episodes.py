@@ -191,6 +191,12 @@ def test_a_doubt_is_weighed_against_all_who_have_such_records(tmp_path, concepts
     }
 
 
+@pytest.mark.parametrize("keys", [{"position": "primary"}, {"value": "> 1", "unit": 0}])
+def test_a_key_that_cannot_suit_a_sets_concepts_is_not_blamed_on_the_hospital(tmp_path, hospital, keys):
+    with pytest.raises(Unusable, match="'bleed' cannot be used here: the study asks for its"):
+        cdm.compiled(hospital[0], tmp_path, cdm.study(concepts={"bleed": {"include": [cdm.ASPIRIN], **keys}}))
+
+
 def test_the_study_is_the_same_once_written_out_or_put_through_the_form():
     parsed = parse_study(
         cdm.study(concepts=SETS, secondary_outcomes=["New_Bleed", "main_ulcer", "high_twice"])
@@ -221,6 +227,7 @@ AHEAD = {"include": [cdm.ULCER], "with": {"concepts": "bleed", "days": [0, 30]}}
         ({"concepts": {"a": {"of": "ulcr"}}}, "Did you mean 'ulcer'"),
         ({"concepts": {"a": {"of": "ulcer", "include": [1]}}}, "only one of these"),
         ({"concepts": {"a": {"include": [1], "value": "< 3"}}}, "need each other"),
+        ({"concepts": {"a": {"include": [1], "value": 3}}}, "`concepts.a.value`"),
         ({"concepts": {"a": HIGH | {"value": "3; DROP TABLE person"}}}, "not a comparison"),
         ({"concepts": {"a": HIGH | {"value": "between 5 and 3"}}}, "smaller first"),
         ({"concepts": SETS | {"a": {"of": "era", "position": "primary"}}}, "`gap_days`"),

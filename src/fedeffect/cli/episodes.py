@@ -9,7 +9,8 @@ import numpy as np
 
 from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, Failure
-from fedeffect.data.omop.listing import listed_episodes
+from fedeffect.cli.terminal import note
+from fedeffect.data.omop.listing import listed_episodes, unknown_concepts
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.opening import opened
 from fedeffect.data.sources.source import Source
@@ -32,6 +33,11 @@ def episodes(definition: Path, tables: Path, memory_mb: int) -> None:
         tempfile.TemporaryDirectory() as scratch,
         opened(Source(path=str(tables)), allowance, Path(scratch) / "spill") as (engine, loaded),
     ):
+        if unknown := unknown_concepts(engine, loaded, cohort):
+            listed = ", ".join(map(str, unknown[:10])) + f" and {len(unknown) - 10:,} more" * (
+                len(unknown) > 10
+            )
+            note(f"The vocabulary lacks these concepts, so they stand for nothing: {listed}.")
         batches = listed_episodes(engine, loaded, cohort)
         click.echo("person_id,start,end")
         for batch in batches:

@@ -1,5 +1,6 @@
 """Reads TOML that people write into typed values, naming any key or choice that is not known."""
 
+import re
 import tomllib
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from functools import cache, lru_cache
@@ -47,9 +48,26 @@ def convert(document: object, model: type[T], error: type[Exception]) -> T:
     try:
         return msgspec.convert(document, model)
     except msgspec.ValidationError as cause:
-        raise error(f"{cause}.".replace("`$.", "`").replace("Object missing", "Missing")) from None
+        raise error(
+            f"{_with_entry(str(cause), document, model)}.".replace("`$.", "`").replace(
+                "Object missing", "Missing"
+            )
+        ) from None
     except RecursionError:
         raise error("It is nested too deeply.") from None
+
+
+def _with_entry(fault: str, document: Any, model: type) -> str:
+    """msgspec does not say which entry of a table is at fault."""
+    found = re.search(r"`\$\.(\w+)\[\.\.\.\]", fault)
+    table = document.get(found[1]) if found and isinstance(document, dict) else None
+    for name, entry in table.items() if found and isinstance(table, dict) else ():
+        try:
+            msgspec.convert({found[1]: {name: entry}}, model)  # type: ignore[index]
+        except msgspec.ValidationError as alone:
+            if str(alone) == fault:
+                return fault.replace("[...]", f".{str(name)[:100]}", 1)
+    return fault
 
 
 def read_settings(path: Path, model: type[T], error: type[Exception]) -> T:

@@ -12,6 +12,7 @@ from fedeffect.data.omop.episodes import site_scope
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.standard import prepare
 from fedeffect.data.omop.tables import Tables
+from fedeffect.data.omop.vocabulary import names_of
 from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.criteria.base import query_of
 from fedeffect.study.omop.definitions import Definitions, with_helpers
@@ -35,6 +36,12 @@ def listed_episodes(engine: Engine, tables: Tables, cohort: Cohort) -> Iterator[
         episodes = query_of(cohort.criteria, scope)
         engine.run(f"CREATE TEMP TABLE listed AS SELECT person, day, last_day FROM {episodes}")
     return engine.batches("FROM listed ORDER BY ALL", _BATCH_ROWS)
+
+
+def unknown_concepts(engine: Engine, tables: Tables, cohort: Cohort) -> list[int]:
+    """The ids that it lists and the vocabulary lacks. They stand for nothing."""
+    ids = sorted({concept for each in cohort.codesets.values() for concept in each.ids})
+    return sorted({*ids} - names_of(engine, tables, ids).keys()) if tables.has(cdm.CONCEPT) else []
 
 
 def _check(tables: Tables, definitions: Definitions) -> None:

@@ -73,6 +73,10 @@ def fault_of_tables(sight: Sight, design: Design, name: str, needed: set[Domain]
     fields = {field for read in definitions.readers[name] for field in read.fields}
     latest = (each.concepts for each in design.lookbacks.values() if each.take == "latest")
     is_valued, is_ranked = "value" in fields or name in definitions.with_origins(latest), "position" in fields
+    if is_valued and needed and needed <= {"condition", "drug", "visit"}:
+        return "the study asks for its values, but none of its concepts is a measurement or an observation."
+    if is_ranked and needed and needed.isdisjoint(("condition", "observation")):
+        return "the study asks for its `position`, but none of its concepts is a condition."
     for domain in sorted(needed):
         table = cdm.EVENTS[domain]
         if not tables.has(table):

@@ -210,6 +210,10 @@ def parse_export(text: str, where: str) -> ConceptSet:
     """A plain set's `includeMapped` adds source concepts, which sites map by themselves."""
     try:
         document = msgspec.json.decode(text, type=dict[str, Any])
+        if inner := document.get("expression"):  # as WebAPI gives it
+            document = msgspec.json.decode(
+                inner if isinstance(inner, str) else msgspec.json.encode(inner), type=Json
+            )
         if "PrimaryCriteria" not in document:
             return ConceptSet(**msgspec.convert(document, _Expression).lists())
     except (ValueError, RecursionError) as error:
