@@ -32,6 +32,8 @@ SCENARIOS = {
     "lists": (list_scenario.lists, (5,)),
     "grown": (growth_scenario.grown, (3, 3, 5)),
     "studies": (study_scenario.studies, (1, 3, 3, 3, 3, 5)),
+    "lost-after-profile": (study_scenario.lost_after_profile, (1, 3, 5)),
+    "reopened-batches": (sealed_scenario.reopened_batches, (1, 3)),
     "failed-syncs": (sync_scenario.failed_syncs, (1, 3, 3, 3, 5)),
     "changing-studies": (study_scenario.changing_studies, (5,)),
     "decisions": (decision_scenario.decisions, (1, 1, 3)),

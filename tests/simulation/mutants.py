@@ -142,10 +142,12 @@ async def without_the_opening(ledger, key, value, files=(), working_files=(), cr
 
 
 MUTANTS = {
-    "batches-forgotten": Mutant("changing-sealed", "one draw", [(Opener, "_fixed", last_batches_only)]),
+    "batches-forgotten": Mutant("reopened-batches", "one draw", [(Opener, "_fixed", last_batches_only)]),
     "opening-not-replicated": Mutant("sealed", "1: durable", [(Replica, "create", without_the_opening)]),
     "summaries-not-replicated": Mutant("studies", "1: durable", [(Stages, "write", write_without_summaries)]),
-    "earlier-answer-stands-in": Mutant("studies", "2: one round", [(rounds, "close", keep_earlier_answers)]),
+    "earlier-answer-stands-in": Mutant(
+        "lost-after-profile", "2: one round", [(rounds, "close", keep_earlier_answers)]
+    ),
     "absences-unlisted": Mutant("studies", "3: marked", [(rounds, "non_contributors", absences_unlisted)]),
     "coverage-rule-ignored": Mutant("studies", "3: marked", [(rounds, "decide", lambda *_: rounds.CLOSE)]),
     "readers-see-a-cached-view": Mutant("studies", "4: latest", [(LedgerCache, "sync", last_view)]),

@@ -1,5 +1,7 @@
 """The scenarios of studies again, with sealed rounds, and with coordinators that lose their keys."""
 
+import asyncio
+
 from fedeffect.disclosure.sealing.totals import totals
 from fedeffect.exact.message import Message
 from tests.coordinator.sealed_toy import (
@@ -11,6 +13,7 @@ from tests.coordinator.sealed_toy import (
     is_near,
     sealed_summary_of,
 )
+from tests.coordinator.toy import Analyst, install
 from tests.simulation import study_scenario
 from tests.simulation.study_scenario import ROWS, Promises, UnreliableSite
 
@@ -91,3 +94,24 @@ async def sealed_studies(world):
 
 async def changing_sealed_studies(world):
     await study_scenario.changing_studies(world, ChangingSealedPromises)
+
+
+async def reopened_batches(world):
+    """One site leaves before each late one answers, so those that stay are opened again and again."""
+    draws, analyst = Draws(world), Analyst(world, "ann")
+    install(world, compute=lambda ledger: SealedCompute(ledger, draws), key_pair=Keys(world).__getitem__)
+    world.boot_all()
+    await world.all_serving(5)
+    sites = [SealingSite(world, f"s{number}", 1000) for number in range(9)]
+    leaving, late = sites[:3], sites[-3:]
+    for site in sites:
+        await site.register()
+        if site not in late:
+            site.start()
+    await asyncio.sleep(1)
+    study = await analyst.submit("key", coverage={"min_patient_share": 0.5, "wait_s": 0})
+    await analyst.until(study)
+    for version, (gone, come) in enumerate(zip(leaving, late, strict=True), 2):
+        await analyst.call(lambda c, gone=gone: c.sites.decisions.remove(gone.name), 5)
+        come.start()
+        await analyst.until(study, lambda status, version=version: status.versions == version)

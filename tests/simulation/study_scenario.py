@@ -220,6 +220,29 @@ async def studies(world, kind=Promises):
     await finish(world, promises, sites, troubles, analysts)
 
 
+async def lost_after_profile(world):
+    """A site answers the first round and no other, until the study has published without it."""
+    promises, analyst = Promises(world, []), Analyst(world, "ann")
+    install(world)
+    world.boot_all()
+    await world.all_serving(5)
+    # They answer apart, so each summary is a file of its own, which a later round could read.
+    sites = [ToySite(world, site, ROWS[site], 0.2 * turn) for turn, site in enumerate(ROWS, 1)]
+    for site in sites:
+        await site.register()
+        site.start()
+    await asyncio.sleep(1)
+    study = await analyst.submit("key", coverage=RULES[1])
+    promises.rules[study] = RULES[1]
+    while not sites[-1].answered:
+        await asyncio.sleep(0.001)
+    sites[-1].stop()
+    for version in (1, 2):
+        await analyst.until(study, lambda status, version=version: status.versions == version)
+        await analyst.call(lambda c: promises.read(c, study))
+        sites[-1].start()
+
+
 async def remove_a_site(world, promises):
     """No version that a reader has not been able to see by then may have it."""
     await asyncio.sleep(world.random.uniform(0, 12))

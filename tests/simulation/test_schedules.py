@@ -52,6 +52,12 @@ def test_the_promises_hold_when_studies_are_planned_again_for_late_sites(seed):
     assert run_schedule("revised", seed)["virtual ms"] > 0
 
 
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("scenario", ["lost-after-profile", "reopened-batches"])
+def test_the_promises_hold_when_sites_leave_at_chosen_moments(scenario, seed):
+    assert run_schedule(scenario, seed)["virtual ms"] > 0
+
+
 @pytest.mark.parametrize("name", [name for name in MUTANTS if name not in SLOW_TO_CATCH])
 def test_a_checker_notices_when_its_protection_is_taken_out(name):
     mutant = MUTANTS[name]
