@@ -67,6 +67,7 @@ class Arrival(NamedTuple):
     question: Question
     table: Table | Cohorts
     cost: Cost
+    series_size: int = 1
 
 
 def replayed(arrivals: Iterable[Arrival]) -> str:
@@ -74,19 +75,19 @@ def replayed(arrivals: Iterable[Arrival]) -> str:
     found, seconds, noises = Counter[str](), [], []
     with tempfile.TemporaryDirectory() as folder:
         ledger = Budget(database := Database(Path(":memory:")), Path(folder))
-        for key, (analyst, question, table, cost) in enumerate(arrivals):
+        for key, (analyst, question, table, cost, series_size) in enumerate(arrivals):
             began, check = time.process_time(), Check(table, Policy())
             if cost == DRY_RUN:
                 verdict = ledger.verdict(str(key), str(analyst), question, check, dry_run=True)
             else:
-                verdict = ledger.admission(str(analyst), question, check)
+                verdict = ledger.admission(str(analyst), question, check, series_size)
             seconds.append(time.process_time() - began)
             found[verdict.action] += 1
             if verdict.action == "answer":
                 noises.append(verdict.noise)
                 ledger.charge(str(key), str(analyst), question, cost, Policy(), verdict.noise)
         began = time.process_time()
-        Budget(database, Path(folder)).admission(str(analyst), question, check)
+        Budget(database, Path(folder)).admission(str(analyst), question, check, series_size)
     on_outcomes, on_the_rest = (dict(sorted(Counter(each).items())) for each in zip(*noises, strict=True))
     return (
         f"of {len(seconds)}, {found['ask']} held and {found['sit out']} sat out. "
@@ -191,7 +192,10 @@ def screen(people: int, drugs: int, outcomes: int, noise: int, work: Path | None
         find = finder(folder / "cdm", folder)
         cost = measured(questions[0], find(design_of(questions[0])))
         print(
-            replayed(Arrival(0, each, PastCohorts(find(design_of(each)), find), cost) for each in questions)
+            replayed(
+                Arrival(0, each, PastCohorts(find(design_of(each)), find), cost, len(questions))
+                for each in questions
+            )
         )
 
 

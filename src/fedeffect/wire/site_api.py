@@ -134,7 +134,7 @@ class Task(Wire, frozen=True):
     `rows` is the site's cohort, or the bound on it while the site has not said.
     `committee` is a digest of the coordinators' keys for sealed sums. Fetch them when it changes.
     `submitted` is the study's time. It tells the study from one of the same id that a restore has lost.
-    `series` is the id of the study's series.
+    `series` is the id of the study's series, which has `series_size` studies.
     """
 
     study: str
@@ -152,6 +152,7 @@ class Task(Wire, frozen=True):
     committee: str | None = None
     submitted: float = 0.0
     series: str | None = None
+    series_size: int = 1
 
 
 class Work(Wire, frozen=True):

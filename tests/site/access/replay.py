@@ -17,9 +17,9 @@ def exposure_of(readings):
     return Exposures(PatientSets(), 11).of(readings[-1], readings[:-1]).largest()
 
 
-def put(ledger, key, analyst, question, table, cost=None):
+def put(ledger, key, analyst, question, table, cost=None, series_size=1):
     """Gives the verdict. An answer costs what a small study's does, unless a `cost` is given."""
-    verdict = ledger.admission(analyst, question, Check(table, Policy()))
+    verdict = ledger.admission(analyst, question, Check(table, Policy()), series_size)
     if verdict.action == "answer":
         ledger.charge(key, analyst, question, cost or expected_cost(question), Policy(), verdict.noise)
     return verdict

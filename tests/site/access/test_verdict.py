@@ -4,12 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fedeffect.disclosure.cost import expected_cost
+from fedeffect.disclosure.cost import charged, expected_cost
 from fedeffect.site.access.budget import Budget, Check
+from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.more_noise import USUAL, MoreNoise
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
-from tests.site.access.replay import put
+from tests.site.access.replay import exposure, put
 from tests.site.access.test_budget import CAMPAIGNS, answered, hospital, in_turn, with_columns
 from tests.site.harness import question
 
@@ -42,6 +43,21 @@ def test_a_week_of_ordinary_cohorts_is_not_held_where_few_are_treated():
 def test_one_analyst_is_stopped_with_no_more_noise_and_no_person_is_asked():
     found = verdicts(BY_AGE, few_treated(), 1)
     assert {*found} == {("answer", USUAL), ("sit out", USUAL)}
+
+
+def test_a_long_series_is_shared_out_from_its_first_study_and_tells_no_more():
+    def series(size):
+        ledger, table, told, found = Budget(Database(":memory:")), few_treated(), [], []
+        for count, changes in enumerate(BY_AGE[:60]):
+            asked = replace(question(), **changes)
+            found.append(verdict := put(ledger, str(count), "ann", asked, table, series_size=size))
+            if verdict.action == "answer":
+                told.append(Sums(asked, verdict.noise.lowers(charged(asked, expected_cost(asked)))))
+        return found, max(exposure(column, told, table) for column in ("died", "drug", "age"))
+
+    (alone, usual), (short, _), (long, told) = map(series, (1, 31, 60))
+    assert short == alone and ("sit out", USUAL) in alone
+    assert {each.action for each in long} == {"answer"} and told <= usual
 
 
 def test_whether_a_site_sits_out_does_not_depend_on_its_outcomes():

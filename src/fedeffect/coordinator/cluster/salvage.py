@@ -54,7 +54,9 @@ async def _salvage(folder: Path, coordinator: Coordinator) -> None:
         if held.get(records.STUDIES + id) is None:
             study = msgspec.json.decode(was.study, type=Study)
             try:
-                await coordinator.studies.queue(id, was.owner, study, was.dry_run, was.series)
+                await coordinator.studies.queue(
+                    id, was.owner, study, was.dry_run, was.series, None, was.series_size
+                )
             except (StudyError, Denied) as error:
                 log.error("cannot queue a study again", extra={"study": id, "cause": str(error)})
 

@@ -123,7 +123,9 @@ class SeriesService:
         study = records.study_id(listed.owner, key := _key(id, member.name))
         try:
             if (await self._components.ledger_cache.sync()).get(records.STUDIES + study) is None:
-                await self._studies.queue(study, listed.owner, member.study, listed.dry_run, id, turn)
+                await self._studies.queue(
+                    study, listed.owner, member.study, listed.dry_run, id, turn, len(listed.members)
+                )
             if (await self._studies.find(study)).submitted.series != id:
                 raise Denied(409, f"The key {key!r} already names another study, {study}.")
         except (Denied, StudyError) as error:

@@ -255,7 +255,14 @@ class StudyService:
         )
 
     async def queue(
-        self, id: str, owner: str, study: Study, dry_run: bool, series: str | None, turn: Turn | None = None
+        self,
+        id: str,
+        owner: str,
+        study: Study,
+        dry_run: bool,
+        series: str | None,
+        turn: Turn | None = None,
+        series_size: int = 1,
     ) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
         participants = self._ledger_cache.roster.participants(study.question())
@@ -283,6 +290,7 @@ class StudyService:
                 place=place,
                 time=self._components.calendar(),
                 series=series,
+                series_size=series_size,
                 dictionary=entries,
                 guesses=guesses,
             )

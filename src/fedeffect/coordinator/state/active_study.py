@@ -261,4 +261,5 @@ class ActiveStudy:
             committee=committee,
             submitted=self.submitted.time,
             series=self.submitted.series,
+            series_size=self.submitted.series_size,
         )

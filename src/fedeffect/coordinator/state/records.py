@@ -114,6 +114,7 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     place: int
     time: float
     series: str | None = None
+    series_size: int = 1
     dictionary: Dictionary = NOTHING_DECLARED
     """The entries of its columns when it was submitted, with what the hospitals had declared."""
     guesses: tuple[ListedGuess, ...] = ()

@@ -73,9 +73,11 @@ class Budget:
         rows = self._database.rows(query, _fitting_key(question), version, time.time() - WINDOW_S)
         return MoreNoise(*rows[0]) if rows else None
 
-    def admission(self, analyst: str, question: Question, check: Check) -> Verdict:
+    def admission(self, analyst: str, question: Question, check: Check, series_size: int = 1) -> Verdict:
         """Judges a whole study before its first round, and chooses the noise of every round."""
-        entry = Entry("admission of " + _fitting_key(question), analyst, _expected(question, check.policy))
+        entry = Entry(
+            "admission of " + _fitting_key(question), analyst, _expected(question, check.policy), series_size
+        )
         with self._counting(entry):
             return self._verdict(entry, check, noises=CHOICES)
 

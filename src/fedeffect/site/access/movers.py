@@ -41,6 +41,7 @@ class Reader:
     def __init__(self, sets: PatientSets, min_cell: int) -> None:
         self._sets, self._min_cell = sets, min_cell
         self._numbers: Callable[..., Indices] = lru_cache(2)(self._numbers_in)
+        self._rows = lru_cache(2)(structural_zeros.Rows)
 
     def name(self, column: Column, group: Group) -> str:
         """Columns that are summed as they are, over one group, have the same movers."""
@@ -62,7 +63,7 @@ class Reader:
         """For each way of finding the column's structural zeros, their set. It is empty if there are none."""
         name = f"{column.version[:16]} {self._min_cell} zeros {tests.name} {column.name}"
         if name not in self._sets.named:
-            found = structural_zeros.patients(column, tests, self._min_cell)
+            found = structural_zeros.patients(column, tests, self._min_cell, self._rows)
             places = tuple((self._add(column, each), 1.0) for each in found)
             self._sets.named[name] = Movers(places, places) if places else None
         return tuple(place for place, _ in movers.seen) if (movers := self._sets.named[name]) else ()

@@ -5,7 +5,9 @@ with them, so they are also sought among the values of each tested column. A col
 everyone's value, as a disposition gives death, marks none: whoever knows it has no need of the sums.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
+from itertools import starmap
 from typing import Any
 
 import numpy as np
@@ -16,7 +18,7 @@ from fedeffect.site.access.groups import Tests
 from fedeffect.site.access.influence import Column, Influence, by_patient
 from fedeffect.site.access.patient_sets import Indices
 from fedeffect.study.conditions import Mask
-from fedeffect.study.table import Labels, is_blank, spans
+from fedeffect.study.table import Labels, Table, is_blank, spans
 from fedeffect.support import checkpoints
 
 # These are judgements.
@@ -41,11 +43,23 @@ def variety(column: Column, span: tuple[int, int], rows: Mask, moved: Mask, hold
     )
 
 
-def patients(column: Column, tests: Tests, min_cell: int) -> list[Indices]:
+class Rows:
+    """What a block's columns all need of it, read once. A screen has hundreds of them."""
+
+    def __init__(self, table: Table, span: tuple[int, int]) -> None:
+        self.span = span
+        self.holds = cache(lambda test, derived: Influence(table, dict(derived), "", *span).holds(test))
+        self.ranks = cache(lambda name: _ranks(Column(table, name), span)[0])
+        self.meet = cache(lambda rule: np.asarray(table.read(rule, *span)) == 1)
+
+
+def patients(
+    column: Column, tests: Tests, min_cell: int, rows_of: Callable[..., Rows] = Rows
+) -> list[Indices]:
     """Those that the tests mark, and those that the tested columns mark. Nothing, if neither marks any."""
     found: list[list[Mask]] = []
     for span in spans(column.table, _BLOCK_ROWS):
-        marked = _Block(column, span, min_cell).marked(tests)
+        marked = _Block(column, rows_of(column.table, span), min_cell).marked(tests)
         if not found and not np.any(marked):
             return []
         firsts = np.flatnonzero(first_rows(column.table.keys(*span)))
@@ -59,18 +73,18 @@ def _ranks(column: Column, span: tuple[int, int]) -> tuple[Indices, Mask]:
         return np.zeros(span[1] - span[0], np.intp), np.ones(span[1] - span[0], bool)
     values = column.table.read(column.name, *span)
     keys = values.codes if isinstance(values, Labels) else np.asarray(values)
-    return np.searchsorted(np.unique(keys), keys), np.asarray(is_blank(values))
+    return np.unique(keys, return_inverse=True)[1], np.asarray(is_blank(values))
 
 
 class _Block:
-    def __init__(self, column: Column, span: tuple[int, int], min_cell: int) -> None:
-        self._column, self._span, self._min_cell = column, span, min_cell
-        codes, blank = _ranks(column, span)
+    def __init__(self, column: Column, rows: Rows, min_cell: int) -> None:
+        self._column, self._rows, self._min_cell = column, rows, min_cell
+        codes, blank = _ranks(column, rows.span)
         self._is_judged = np.ones(len(codes), bool)
         if column.version:  # a compiled cohort fills in the rows that no study of it can sum
             self._is_judged &= ~blank
             for rule in column.rules:
-                self._is_judged &= np.asarray(column.table.read(rule, *span)) == 1
+                self._is_judged &= rows.meet(rule)
         self._codes, self._blank = codes[self._is_judged], blank[self._is_judged]
         self._counts = np.bincount(self._codes[~self._blank], minlength=codes.max() + 1)
 
@@ -79,8 +93,7 @@ class _Block:
         unusual = self._counts.sum() - self._counts.max() * (not self._blank.any())
         if unusual < _UNLIKE_CHANCE * self._min_cell:
             return found
-        table, codes = self._column.table, self._codes
-        holds = (Influence(table, dict(derived), "", *self._span).holds(test) for test, derived in tests.each)
+        codes, holds = self._codes, starmap(self._rows.holds, tests.each)
         found[0, self._is_judged] = self._zeros(s[self._is_judged] for each in holds for s in (each, ~each))
         for name in tests.columns:
             marked = self._zeros(self._kinds(self._column._replace(name=name)))
@@ -90,7 +103,7 @@ class _Block:
 
     def _kinds(self, tested: Column) -> Iterator[Mask]:
         """The rows of each common value, and of each long run in which the summed column never varies."""
-        marks, codes = _ranks(tested, self._span)[0][self._is_judged], self._codes
+        marks, codes = self._rows.ranks(tested.name)[self._is_judged], self._codes
         values = np.arange(marks.max() + 1)
         evens, odds = (np.bincount(marks, ~self._blank & (codes & 1 == each)) for each in (0, 1))
         kinds = [values]
@@ -114,11 +127,12 @@ class _Block:
         A blank is in no sum, so it never counts as another value.
         """
         codes, found = self._codes, np.zeros(len(self._codes), bool)
-        for side in filter(np.any, sides):
+        for side in sides:
+            if (rows := np.count_nonzero(side)) < _UNLIKE_CHANCE * self._min_cell:
+                continue
             checkpoints.check()
             usual = np.bincount(codes[side]).argmax()
             alike = side & (self._blank | (codes == usual))
-            rows = np.count_nonzero(side)
             expected = rows * (self._counts.sum() - self._counts[usual]) / len(codes)
             if is_unlike_chance(rows - np.count_nonzero(alike), expected, self._min_cell):
                 found |= alike

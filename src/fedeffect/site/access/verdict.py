@@ -3,7 +3,7 @@
 There is a limit for each analyst, and a larger one for them all together, since each can read the others'
 results. Nobody can plan for the second. So as a patient nears it, the site asks for more noise on the studies
 that bear on her, each of which then takes only a share of what she has left. It does the same for the first
-limit, in a programme that is longer than any series.
+limit, in a long programme: from an analyst's 32nd study, or from the first of a screen that has so many.
 
 Past either limit, the site sits out if cohorts or subgroups differ by a few patients, as ordinary ones can.
 That reads no outcome. A person is asked only if it is how a study reads its columns that singles someone out.
@@ -59,6 +59,7 @@ class Entry(NamedTuple):
     key: str
     analyst: str
     asked: Asked
+    series_size: int = 1
 
 
 @runtime_checkable
@@ -179,7 +180,7 @@ def _near_limits(
         own = [each for each in pooled if each[0].analyst == new.analyst]
         limits = [(new.analyst, own), (None, pooled)][: 1 + (len(pooled) > len(own))]
         for (whose, past), by_row in product(limits, (False, True)):
-            is_shared_out = not whose or len(past) >= _LONG
+            is_shared_out = not whose or max(len(past), new.series_size - 1) >= _LONG
             near = budget * (
                 min(_FREE, _FREE_OF_OUTCOME * of_dearest if is_outcome else 1) if is_shared_out else 1
             )

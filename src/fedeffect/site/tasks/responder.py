@@ -359,7 +359,8 @@ class Responder:
     ) -> MoreNoise:
         """Profile's counts are not charged, so a study that would be stopped later is stopped before them."""
         if (noise := self._budget.noise_of(question, version)) is None:
-            self._obey(verdict := self._budget.admission(task.owner, question, check), task, question)
+            verdict = self._budget.admission(task.owner, question, check, task.series_size)
+            self._obey(verdict, task, question)
             noise = self._budget.admit(task.study, task.owner, question, version, check.policy, verdict.noise)
         return noise
 
