@@ -18,6 +18,8 @@ A later page starts Newton's method from the first page's effects and curvature,
 One pass over the terms gives all the functions of them that the fit, the balancing and the scores need. A thread takes a whole page, and the site runs only as many as its memory has room for.
 A site of one page gives the same bits as before.
 
+At 2M rows the Score fell from 10.8–12.9 core-s to 8.8, and to 6.4 with the warm start and smaller changes. [The fused kernels](fused-rows.md) came with it, and that note has the figures at 8M rows.
+
 ## Accuracy
 
 The risk is a bias of the order of columns over a page's rows, which more pages do not average away. So these paired draws have pages of 16,000 rows, a sixteenth of the real size, at one site of 320,000.
