@@ -36,6 +36,21 @@ The exposed patients' codes and days are kept in memory after their first readin
 The cohort's figures are for one thread, after the second row. Within the third row, the census went from 3.4 to 0.8, the witnesses from 2.1 to 0.8, the covariates from 2.6 to 0.8 and unmapped periods from 1.0 to 0.2.
 The sort of histories alone had been 1.1: records come in the order of ids and leave in that of rows, and moving each patient's stretch whole takes 0.05.
 
+## The result
+
+These are three runs of each, taking turns, on four threads and under a load of 45 to 75. The survey had meanwhile come to sample more people.
+
+| Core-seconds | Before | After | Goal |
+|---|---|---|---|
+| Loading | 42.0, 40.1, 41.4 | 20.5, 23.7, 23.4 | 20: **missed** under this load; 17.7 once, under a load of 20 |
+| The survey | 15.8, 17.1, 21.1 | 3.2, 3.1, 4.1 | |
+| A cohort of 80 outcomes | 45.6, 55.3, 54.5 | 5.5, 3.8, 5.5 | 2: **missed** |
+| The same outcomes, other drugs | 44.8, 50.4, 54.7 | 3.2, 3.7, 4.0 | |
+| On treatment | 46.7, 47.8, 53.5 | 4.3, 3.8, 3.5 | |
+| Admissions | 48.6, 46.1, 48.7 | 3.3, 3.3, 2.8 | |
+
+The earlier code ran without its extracts and kept counts, which made a screen's later pairs cheaper than this. The first cohort took 14 to 17 s, and now takes 3.3 to 4.7. The copy grew from 1.28 GB to 1.63. No idle machine was measured.
+
 ## What stands in the way of 2
 
 | Of one run of 3.2 core-seconds | |
@@ -64,7 +79,7 @@ About 1.1 core-seconds for each million patients does not depend on the cohort, 
 
 | | Loading, core-s | Peak MiB | Store | Cohort, core-s |
 |---|--:|--:|--:|--:|
-| 1M patients, in their order | 18 to 23 | 630 | 1.54 GB | 3.2 to 4.4 |
+| 1M patients, in their order | 18 to 24 | 683 | 1.63 GB | 3.2 to 5.5 |
 | The same, in the order of dates | 92 | 660 | 2.87 GB | 4.6 |
 | In their order, with 10M concepts, 80M ancestors and 50M relationships, all shuffled | 71 | 734 | 2.22 GB | 4.5 |
 | 8M patients with a quarter of the events; a cohort of 440,000 | 74 to 86 | 718 | 3.72 GB | 12, in 1,135 MiB |
@@ -79,12 +94,16 @@ During the last of these loads, a running site answered 28 dry runs from its old
 - **A rare drug took 1.2 GB.** The few rows picked from a page were a view of room for all of it, and Arrow kept 400 such views. It showed only at 8M patients.
 - A site of a flat table came to import Arrow, through the store's index.
 - The extracts' folder was emptied only by the code that was deleted, so an upgraded site would have kept those records for good.
+- The census first took 65,536 people at a time, which has no bound where each has thousands of records. It now goes by pages.
 - A store that a compilation still held was skipped once, and then never pruned.
 
 ## Evidence
 
 Twelve test files of the commit before this work compiled 338 cohorts, from spoilt, random and hand-made tables and from Eunomia. Each was recorded with its tables, and compiled again here. All had the same version, which covers every column, history and doubt.
 So have the benchmark's four cohorts and its survey, in all of the first three forms above. The replay also caught a regression in other work.
+
+Of the outside folders `open-records`, `tables`, `reading` and `stops`, 103 cases passed on seed 1, without their controls. The nine that wait for `site refresh` were left out.
+`postgres_reload_empties_table` fails as it sets up its own database, as it did before.
 
 A patient with more rows in one table than a thread may hold, which is about a million, has several pages. That patient's days may then count twice among the witnesses.
 
