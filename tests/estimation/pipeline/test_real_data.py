@@ -44,12 +44,14 @@ def test_the_estimate_is_within_one_standard_error_of_the_reference(name):
 
 
 @needs_public_data
-@known("P18: it does in about three draws of four")
+@known("P18: it is at the very end of the interval in about half of the draws")
 def test_the_interval_for_catheterisation_holds_the_published_figure():
     reference = real.REFERENCES["rhc"]
     for draw in range(30):
         found = real.estimate_of(reference, PUBLIC_DATA, redrawn(draw)["limits"])
-        assert covers(found.effect, reference.effect)
+        assert all(
+            covers(found.effect, reference.effect + side * reference.standard_error / 2) for side in (-1, 1)
+        )
 
 
 @needs_public_data

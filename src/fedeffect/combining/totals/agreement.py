@@ -47,6 +47,9 @@ MOST_TIMES = 4.0
 the other sites' patients."""
 _BORROWED_DEGREES = 4.0
 _FAR_SHORTER = 4.0
+_ABSURD = 1.0
+"""Standard deviations of the outcome. Models that miss every site's effect by more say nothing of how the
+sites differ. A shared bridge does that where the sites' proxies cancel."""
 _IMPOSSIBLE = "Its sums give a risk far outside 0 to 1, so its models or its computation are at fault."
 
 
@@ -173,6 +176,9 @@ class Agreement:
         is_off_scale = self._among(self.gaps.off_scale)
         if not is_off_scale.all():
             found[is_off_scale] = np.median(found[~is_off_scale])
+        own, errors, _, _ = floats([_level(each, 0.0) for each in self.own]).reshape(-1, len(Level._fields)).T
+        if len(own) and (np.abs(found - own) > _ABSURD + 5 * errors).all():
+            found[:] = np.median(own)
         return found
 
     @cached_property

@@ -23,6 +23,9 @@ KEEP = 10.0
 """The chi-squared, added over both guides, that a term must earn. `_cost` scales it."""
 _LEAST_INFORMATION = 1e-4  # of a usual row. It sets the units of the sums, which must hold any site's
 _SETTLED = 0.0005  # a step's chi-squared, for each row
+_SHORT, _SHORT_IF_AMPLE, _AMPLE_ROWS = 0.2, 0.8, 200_000
+"""A settled step, in any one coefficient. A chance that is on its way to 0 moves by about 1 each step, for
+next to no chi-squared. In fewer rows, a term that has just been kept also needs a fit with less noise."""
 _LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
 
 
@@ -163,7 +166,10 @@ def stepped(models: SharedModels, groups: Groups, offered: int, room: int, score
     curvature = quadratics[OUTCOME].curvature[np.ix_(kept, kept)]
     is_old = np.arange(len(kept)) < len(kept) - offered
     move = math.fsum(quadratic.move(is_old) for quadratic in quadratics)
-    return Step(after, choice.gain, _weak_bias(after, curvature, scored), move < _SETTLED * models.rows)
+    longest = float(np.abs(after.coefficients - models.coefficients[:, kept])[:, INTERCEPT + 1 :].max())
+    is_short = longest < (_SHORT_IF_AMPLE if models.rows >= _AMPLE_ROWS else _SHORT)
+    is_settled = move < _SETTLED * models.rows and is_short
+    return Step(after, choice.gain, _weak_bias(after, curvature, scored), is_settled)
 
 
 class Step(NamedTuple):
