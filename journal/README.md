@@ -113,6 +113,9 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [event-store](event-store.md) | How are OMOP tables kept, so that a cohort takes seconds? Which other sources are read? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
 | [episodes](episodes.md) | How do one study file's keys and ATLAS's cohort definitions share one set of rules? |
+| [designs](designs.md) | Where does a design's code live, and how are outcomes that are values read? |
+| [matching](matching.md) | How are patients matched, when one can change the others' matches? |
+| [grace-periods](grace-periods.md) | How is cloning, censoring and weighting done from sums? |
 | [hospital-stays](hospital-stays.md) | How are transfers, discharge and readmission read from OMOP tables? |
 | [dictionary](dictionary.md) | How is a column's meaning declared, and not guessed? |
 | [declarations](declarations.md) | Who says which reading of a table is right, and what does a result say until then? |

@@ -121,6 +121,7 @@ def test_a_study_survives_its_file_and_the_form():
     written, faults = form.to_document(form.to_texts(as_written(study), "entry"), "entry")
     assert not faults and parse_study(written) == study
     assert "Starting target by day 3" in " ".join(protocol(study)["Treatment strategies"])
+    assert "per-protocol" in protocol(study)["Causal contrast"][0]
 
 
 def checks(estimate):

@@ -70,6 +70,7 @@ def test_each_patient_is_measured_as_the_rules_say(tmp_path):
     [
         ({"follow_up": {"horizon": 30}}, r"has no \[follow_up\]"),
         ({"outcome_type": "survival"}, "needs outcome_type"),
+        ({"outcome_type": "binary"}, "'value' is a value, and no event"),
         ({"outcome": "valeu"}, "Did you mean 'value'"),
         ({"negative_controls": ["test"]}, "must read one of its"),
         ({"cohort": "tests > 0"}, "known only after day 0"),

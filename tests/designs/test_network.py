@@ -110,3 +110,4 @@ def test_a_grace_period_takes_the_landmarks_place_in_the_console(wards):
         page.get_by_text("Download the report").wait_for()
         report = download(page, "Download the report").read_text()
         assert "Starting heparin by day 2" in report and "cloning, censoring and weighting" in report
+        assert "days -365 to -1" in report and "days 0 to 1" not in report

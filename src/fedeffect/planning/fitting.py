@@ -128,7 +128,8 @@ class Fits:
             after = self.sparse_fit.advanced(totals, summaries)
             if isinstance(after, sparse.State):
                 return replace(self, fitted_by=heard, sparse_fit=after)
-            model = named(after, self.concept_names) if len(after.checked) else None
+            baseline = len(design_of(header.question).baseline)
+            model = named(after, self.concept_names, baseline) if len(after.checked) else None
             return replace(self, fitted_by=heard, sparse_fit=None, sparse_model=model, concept_names=())
         if header.fits_others:
             assert self.further_fit is not None

@@ -233,7 +233,9 @@ def common_history(paper: Paper) -> TextTable | None:
 
 
 def _in_window(flag: t.NamedBalance) -> str:
-    return f"{flag.name or f'Concept {flag.concept}'}, days {flag.days[0]} to {flag.days[1]}"
+    first, last = flag.days
+    days = f"day {first}" if first == last else f"days {first} to {last}"
+    return f"{flag.name or f'Concept {flag.concept}'}, {days}"
 
 
 def preference(paper: Paper) -> Chart | None:

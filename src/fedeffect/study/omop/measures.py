@@ -53,6 +53,13 @@ def check_measures(question: Question, landmark: int) -> None:
                 f"The measure {name!r} needs `days`, such as [90, 270], with the earlier day first. They "
                 f"must begin after day {landmark}{', which is the landmark' * bool(landmark)}."
             )
+    flags = (question.outcome, *(question.secondary_outcomes or ())) * (question.outcome_type == "binary")
+    for name in {*flags, *question.negative_controls} & {*(question.measures or ())}:
+        if question.measures and question.measures[name].take == "latest":
+            raise StudyError(
+                f'The measure {name!r} is a value, and no event. Write a condition such as "{name} > 7", or '
+                'study it with outcome_type = "continuous".'
+            )
     for text in question.secondary_outcomes or ():
         measures_behind(question, text, is_number=question.outcome_type == "continuous")
     for text in question.negative_controls:

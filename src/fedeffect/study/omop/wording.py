@@ -68,13 +68,13 @@ def _eligibility(design: Design) -> Iterator[str]:
     period = (
         f", with day 0 from {index.study_period[0]} to {index.study_period[1]}" if index.study_period else ""
     )
-    yield f"Patients need {index.prior_observation_days} days of prior observation{period}."
+    yield f"Patients need {_days(index.prior_observation_days)} of prior observation{period}."
     if index.washout_days is not UNSET and design.takes_all_episodes:
-        yield f"An episode counts only if it follows {index.washout_days} days that no such record covers."
+        yield f"An episode counts only if it follows {_days(index.washout_days)} that no such record covers."
     elif index.washout_days is not UNSET:
         yield (
             "If the first record fails that, day 0 is the first that does not, and that follows "
-            f"{index.washout_days} days that no such record covers."
+            f"{_days(index.washout_days)} that no such record covers."
         )
     if design.new_users:
         yield "Those who start both drugs on day 0 are left out."
@@ -86,7 +86,7 @@ def _eligibility(design: Design) -> Iterator[str]:
         yield "An earlier outcome leaves a patient out, for that outcome alone."
     elif index.outcome_washout_days:
         yield (
-            f"An earlier outcome leaves a patient out only in the {index.outcome_washout_days} days before "
+            f"An earlier outcome leaves a patient out only in the {_days(index.outcome_washout_days)} before "
             "follow-up."
         )
     else:
@@ -101,7 +101,7 @@ def _outcome(design: Design) -> Iterator[str]:
 
 
 def _follow_up(design: Design) -> Iterator[str]:
-    end = f"{design.horizon} days after discharge" if design.from_discharge else f"at day {design.horizon}"
+    end = f"{_days(design.horizon)} after discharge" if design.from_discharge else f"at day {design.horizon}"
     yield f"Follow-up ends {end}, at death, or when observation ends."
     if design.from_discharge:
         yield "A transfer is no discharge. A patient who dies in hospital counts as dying on the first day."
@@ -116,7 +116,7 @@ def _censoring(design: Design) -> Iterator[str]:
     if design.new_users and (rule := design.new_users.on_treatment):
         switch = ", or on starting the other drug" if rule.censor_at_switch else ""
         yield (
-            f"It also ends {rule.lag_days} days after treatment stops, allowing gaps of {rule.gap_days} "
+            f"It also ends {_days(rule.lag_days)} after treatment stops, allowing gaps of {rule.gap_days} "
             f"days{switch}."
         )
 
@@ -129,10 +129,14 @@ def _qualifications(design: Design, name: str) -> Iterator[str]:
         yield f"Records of {name} count only as its definition says."
         return
     elif concepts.gap_days is not None:
-        yield f"Records of {name} with at most {concepts.gap_days} days between them are one episode."
+        yield f"Records of {name} with at most {_days(concepts.gap_days)} between them are one episode."
     if concepts.results:
         yield f"A test counts as {name} only with one of the listed results."
     if concepts.during and concepts.included:
         yield f"A record counts as {name} only during {concepts.during}."
     if concepts.death:
         yield f"The outcome includes {death_in_words(concepts)}."
+
+
+def _days(count: int) -> str:
+    return "1 day" if count == 1 else f"{count} days"

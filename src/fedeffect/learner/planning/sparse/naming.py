@@ -20,8 +20,11 @@ _MOST_COMMON = 15  # in each domain
 _CLEARLY = 4.0  # standard errors of a coefficient
 
 
-def named(model: SparseModel, concepts: Sequence[ConceptName]) -> SparseModel:
-    """The commonest of `concepts` are first. Of two in one cell, the commoner names it."""
+def named(model: SparseModel, concepts: Sequence[ConceptName], baseline: int) -> SparseModel:
+    """The commonest of `concepts` are first. Of two in one cell, the commoner names it.
+
+    Only the first `baseline` windows describe the patients.
+    """
     histories = model.histories
     ids = np.array([each.id for each in reversed(concepts)], np.int64)
     cells = concept_hashes(ids) >> np.uint64(64 - histories.bits)
@@ -34,7 +37,8 @@ def named(model: SparseModel, concepts: Sequence[ConceptName]) -> SparseModel:
     chosen = {place: "" for place in decisive if place in known}
     in_fullest_window: dict[ConceptName, int] = {}
     for place in sorted(known, key=lambda place: -shares[place]):
-        in_fullest_window.setdefault(known[place], place)
+        if model.checked[place] % histories.windows < baseline:
+            in_fullest_window.setdefault(known[place], place)
     for domain in ("Condition", "Drug"):
         places = [place for concept, place in in_fullest_window.items() if concept.domain == domain]
         chosen |= dict.fromkeys(places[:_MOST_COMMON], domain)
