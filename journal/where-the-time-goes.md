@@ -65,3 +65,7 @@ At 1,000 sites all 40 bundles audited, 20 of 21 intervals covered, and no read w
 - **Learn is bytes.** Sites computed for 6% of it and sent for 35%. We had expected the number of rounds to matter most, and the sparse steps' kernels next. The kernels hardly matter here.
 - **At 1,000 sites the coordinator is the wait.** It spent 12 of one study's 28 s closing rounds, half of that on Score. Behind a queue the sites computed for 4% of the time. Each event loop took 16 core-seconds a study, counting those still pending, and memory reached 1.8 GiB.
 - **Virtual time had hidden two stalls.** It gave a median of 6 s beyond the rule, for the 155 s here. Three studies of a rare pair of drugs never left Profile, though 87% of the patients had answered and one rule needed 70%. And three of the first 15 studies were planned again for their size, where the model had 4 of 480.
+
+## After them
+
+The same question, on the same machines: what did the streams, the store, the kernels and the fewer rounds gain at full size, and where has the bottleneck gone?
