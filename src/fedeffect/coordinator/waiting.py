@@ -1,6 +1,7 @@
 """Waking the coroutines that wait for a change."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Hashable
 
@@ -62,6 +63,14 @@ class Throttle:
 def _resolve(future: "asyncio.Future[None]") -> None:
     if not future.done():
         future.set_result(None)
+
+
+def on_tick(time: float, period_s: float) -> float:
+    """That time, less up to an eighth of its period, so that many sites' timers end together.
+
+    Waking the event loop costs more than one site's beat does (journal/streams.md).
+    """
+    return time - time % 2.0 ** math.floor(math.log2(period_s / 8)) if time < math.inf else time
 
 
 def now() -> float:

@@ -24,7 +24,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
 from fedeffect.coordinator.state.records import Answer, Round, SiteMembership
-from fedeffect.coordinator.waiting import Signals, now
+from fedeffect.coordinator.waiting import Signals, now, on_tick
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
@@ -140,7 +140,7 @@ class SiteService:
         A change from just before this call is found by the site's next poll.
         """
         work, tasks, news = known, known.tasks, (known.registered, known.lease, known.tally)
-        while (left_s := began + self._hold_s(work) - now()) > 0.002:
+        while (left_s := on_tick(began + (hold_s := self._hold_s(work)), hold_s) - now()) > 0.002:
             if not (overtaken and overtaken.is_set()):
                 await self.work_changed.wait(min(left_s, hold_among(0) if tasks else api.MAX_HOLD_S), site)
             if overtaken and overtaken.is_set():

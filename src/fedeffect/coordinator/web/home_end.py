@@ -12,7 +12,7 @@ from msgspec import DecodeError, msgpack
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.sites import Overtaken, SiteService
-from fedeffect.coordinator.waiting import now
+from fedeffect.coordinator.waiting import now, on_tick
 from fedeffect.coordinator.web.call import SILENCE_S, Call, Handler
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api, routes, site_api
@@ -133,8 +133,9 @@ class HomeEnd:
         """A coordinator that cannot serve sends none, so its sites ask why, and move on."""
         pipe, presence = self._pipe, self._coordinator.components.presence
         while now() < pipe.heard_at + SILENCE_S:
-            if (left_s := pipe.sent_at + pulse_s(presence.beat_s) - now()) < 0.005:
-                left_s = pulse_s(presence.beat_s)
+            period_s = pulse_s(presence.beat_s)
+            if (left_s := on_tick(pipe.sent_at + period_s, period_s) - now()) < 0.005:
+                left_s = on_tick(now() + period_s, period_s) - now()
                 with suppress(Unavailable):
                     self._coordinator.network.ping()
                     await pipe.pulse()
