@@ -120,6 +120,32 @@ def test_an_accepted_score_summary_outlives_a_restart_of_every_coordinator(simul
         )
 
 
+@pytest.mark.parametrize("power_loss", [False, True])
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_profile_that_every_coordinator_forgets_is_asked_for_again_and_counts_once(
+    simulated, replicas, power_loss
+):
+    @simulated(replicas=replicas)
+    async def _(net):
+        site, task, summary = await open_round(net)
+        assert (await site.send(task, summary)).outcome == "accepted"
+        for machine in net.world.machines.values():
+            machine.crash(power_loss=power_loss)
+        net.world.boot_all()
+        await net.analyst.until(task.study, lambda status: status.waiting_for == ("s1", "s2"))
+        assert [(each.round, each.request) for each in (await site.work()).tasks] == [
+            (task.round, task.request)
+        ]
+        assert (await site.send(task, summary)).outcome == "accepted"
+        assert await status_of(site.send(task, summary_of("s1", task.request, 999))) == 409
+        status = await net.analyst.until(task.study, lambda status: status.waiting_for == ("s2",))
+        assert status.progress.answered == 2
+        site.start()
+        net.sites["s2"].start()
+        assert (await net.analyst.until(task.study)).state == "published"
+        assert (await net.analyst.result(task.study))["summaries"].keys() == THREE.keys()
+
+
 @pytest.mark.parametrize("opened", [open_round, open_score])
 def test_a_summary_whose_file_is_lost_everywhere_is_asked_for_again(simulated, opened):
     @simulated

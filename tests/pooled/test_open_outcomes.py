@@ -30,9 +30,11 @@ def test_an_on_treatment_risk_is_centred_where_nearly_all_of_an_arm_stops():
         effects = estimate.effect, estimate.secondary_outcomes["bleed"].effect
         return [np.sign(effect.estimate) * errors(effect, 0) for effect in effects]
 
-    exact, noisy = (np.mean([gap(seed, mu) for seed in range(12)], axis=0) for mu in (np.inf, 1.0))
-    assert np.abs(exact).max() < 2 / np.sqrt(12)
-    assert np.abs(noisy - exact).max() < 1 / np.sqrt(12)  # three deviations of what a draw of the noise adds
+    exact, noisy = [gap(seed, np.inf) for seed in range(12)], [gap(seed, 1.0) for seed in range(24)]
+    for gaps in (exact, noisy):
+        assert np.abs(np.mean(gaps, axis=0)).max() < 2 / np.sqrt(12)
+    added = np.mean(np.subtract(noisy[:12], exact), axis=0)
+    assert np.abs(added).max() < 1 / np.sqrt(12)  # three deviations of what a draw of the noise adds
 
 
 def test_a_faint_confounder_of_a_secondary_outcome_is_adjusted_for_as_the_main_ones_is():

@@ -112,9 +112,9 @@ def test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape(hazard, s
     assert errors(estimate.face_value, sites.pooled("_effect").mean()) < 3
     risk = estimate.arms.treated.outcome
     assert errors(risk, sites.pooled("_risk").mean()) < 3 and width(risk) < 0.03
-    further = range(1, 10 if shape > 1 else 1)  # a rising hazard's width is within the noise of its limit
+    further = range(1, 10 if shape > 1 else 1)  # a rising hazard's width is near its limit
     draws = [sites.run(STUDY, **declaring("\n".join(lines)), **redrawn(draw)).estimate for draw in further]
-    assert np.mean([width(each.face_value) for each in (estimate, *draws)]) < 0.04
+    assert max(width(each.face_value) for each in (estimate, *draws)) < 0.04
 
     def risk_by(time):
         return 1 - np.mean((1 - sites.pooled("_risk")) ** time**shape)

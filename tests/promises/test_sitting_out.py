@@ -2,12 +2,16 @@
 
 import asyncio
 import shutil
+from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.promises import budgets, estimates
 from benchmarks.promises.fleet import Fleet
+from benchmarks.promises.record import Seen
 from fedeffect.site.access.policy import Approval, open_policy, write_policy
+from fedeffect.site.access.verdict import SITS_OUT
 from fedeffect.site.home import SiteHome
 from fedeffect.wire import routes
 from fedeffect.wire.dial import Dialler
@@ -52,3 +56,24 @@ async def test_a_site_sits_out_through_a_crash_a_lost_record_and_a_lost_coordina
 
     record.budgets[world.sites[-2].name] = 1e6
     assert any(budgets.sits_out_only_for_cause(record, estimates.Counts.of_each_question(world)))
+
+
+@pytest.mark.parametrize(
+    ("state", "reason", "rule", "is_excused"),
+    [
+        ("failed", f"big: {SITS_OUT}", None, True),
+        ("failed", f"small: {SITS_OUT}", {"required": ["small"]}, True),
+        ("failed", f"small: {SITS_OUT}", {"min_site_share": 0.7}, True),
+        ("failed", f"small: {SITS_OUT}", None, False),
+        ("failed", f"small: {SITS_OUT}", {"required": ["big"], "min_site_share": 0.6}, False),
+        ("failed", "big: It did not answer.", None, False),
+        ("pending", f"big: {SITS_OUT}", None, False),
+    ],
+)
+def test_a_failure_is_excused_only_if_its_rule_needs_a_site_that_sat_out(state, reason, rule, is_excused):
+    rows = {"big": 7000, "mid": 2000, "small": 1000}
+    world = SimpleNamespace(sites=[SimpleNamespace(name=name, rows=size) for name, size in rows.items()])
+    record = SimpleNamespace(posed={"study": SimpleNamespace(coverage=rule)})
+    seen = Seen(study="study", title="study", state=state, versions=0, closed=False, reason=reason)
+    truth = estimates.Counts(rows, {}, world=world)
+    assert budgets.is_short_by_sitting_out(record, seen, truth) == is_excused

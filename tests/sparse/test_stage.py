@@ -18,6 +18,7 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import FURTHEST
 from tests.disclosure.totals import total_of
+from tests.estimation.pipeline.wards import known
 from tests.sparse import network
 from tests.sparse.network import WINDOWS, World, sources_of
 
@@ -48,6 +49,11 @@ def scores_of(model, sources):
 def rounds(sources, limits):
     """Each round's request, with every site answering."""
     return [state.request for state in list(network.states(sources, limits))[:-1]]
+
+
+def steps_in(states):
+    """Every round but the count, the tally and any that was asked again."""
+    return states[-1].steps + 1
 
 
 @pytest.mark.parametrize(("missing", "least"), [(0.0, 0.88), (0.3, 0.85)])
@@ -144,14 +150,16 @@ def test_a_large_site_with_swapped_arms_is_turned_round_and_costs_no_round(tmp_p
     world, truth = make(9, sizes=(6000, 3000, 2000, 1000))
     sources = sources_of(replace(world, treated=world.treated ^ (world.site == 0)), tmp_path)
     *states, model = network.states(sources, Limits())
-    assert states[-1].request.contrary == ("site0",) and sum(state.is_apart for state in states) == 1
+    assert states[-1].request.contrary == ("site0",) and len(states) == 2 + steps_in(states)
+    assert sum(state.is_apart for state in states) == 1
     assert np.corrcoef(scores_of(model, sources)[0], truth)[0, 1] > 0.88
 
 
 @pytest.mark.parametrize("first", [0, 1, 2, 6])
 @pytest.mark.parametrize("deviations", [100, 10**6])
 def test_a_site_that_starts_to_send_nonsense_has_no_say(tmp_path, first, deviations, monkeypatch):
-    monkeypatch.setattr(pipeline, "_LEAST_STEPS", 6)  # so that a round follows round 6
+    if first == 6:
+        monkeypatch.setattr(pipeline, "_LEAST_STEPS", 6)  # so that a round follows round 6
     world, truth = make(0)
     sources = sources_of(world, tmp_path)
     rng = np.random.default_rng(0)
@@ -162,7 +170,7 @@ def test_a_site_that_starts_to_send_nonsense_has_no_say(tmp_path, first, deviati
         return vector + nonsense * (site == "site2" and request.number >= first)
 
     *states, model = network.states(sources, Limits(), sent=sent)
-    assert states[-1].distrusted == ("site2",) and len(states) <= 3 + pipeline.MOST_STEPS
+    assert states[-1].distrusted == ("site2",) and len(states) <= 3 + steps_in(states)
     assert np.corrcoef(scores_of(model, sources)[0], truth)[0, 1] > 0.88
 
 
@@ -171,7 +179,8 @@ def test_sound_sites_are_all_believed(tmp_path, strength):
     world = make(10, sizes=(4000, 1000, 500, 500), strength=strength)[0]
     *states, _ = network.states(sources_of(world, tmp_path), Limits())
     assert not states[-1].request.contrary
-    assert not states[-1].distrusted and sum(state.is_apart for state in states) == 1
+    assert not states[-1].distrusted and len(states) == 2 + steps_in(states)
+    assert sum(state.is_apart for state in states) == 1
 
 
 @pytest.mark.parametrize("size", [2**12, 2**45])
@@ -191,15 +200,24 @@ def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, 
     assert np.isfinite([*model.centres, *model.scales, model.penalty]).all() and (model.scales > 0).all()
 
 
-def test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound(tmp_path):
-    """Most of the rest is by codes that too few patients have to be listed. One draw leaves 20 to 70%."""
+@pytest.fixture(scope="module")
+def left_of_faint_confounding(tmp_path_factory):
+    """Most of it is by codes that too few patients have to be listed. One draw leaves 20 to 70%."""
     before = after = 0.0
     for seed in range(48):
         world, truth = make(seed, sizes=(600, 400), strength=0.3, ageing=0.0)
-        (tmp_path / str(seed)).mkdir()
-        sources = sources_of(world, tmp_path / str(seed))
+        sources = sources_of(world, tmp_path_factory.mktemp("faint"))
         scores = scores_of(network.fit(sources, Limits(), seed), sources)
         crude = np.column_stack([world.treated, np.eye(2)[world.site]])
         before += np.linalg.lstsq(crude, truth)[0][0]
         after += np.linalg.lstsq(np.column_stack([crude, scores.T]), truth)[0][0]
-    assert abs(after) < 0.44 * before
+    return abs(after) / abs(before)
+
+
+def test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound(left_of_faint_confounding):
+    assert left_of_faint_confounding < 0.44
+
+
+@known("W3: it leaves 43%")
+def test_a_small_cohorts_score_leaves_under_a_third_of_what_faint_codes_confound(left_of_faint_confounding):
+    assert left_of_faint_confounding < 1 / 3

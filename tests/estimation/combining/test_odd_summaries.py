@@ -62,15 +62,16 @@ def test_a_site_in_other_units_does_not_move_the_others_under_default_bounds(fac
     sites = hospitals()
     sites[0]["y"] *= factor
     monkeypatch.setattr(planner, "agree_conventions", lambda *_: ())  # or the site would refuse
-    moves = []
-    for draw in range(7):  # the two studies' noise alone moves some site by 0.1 in one draw of seven
-        found, before = run(sites, draw=draw).estimate, run(hospitals(), draw=draw).estimate
+
+    def stays(**noise):
+        found, before = run(sites, **noise).estimate, run(hospitals(), **noise).estimate
         assert found.sites[0].status == "discordant"
         pairs = zip([found, *found.sites[1:]], [before, *before.sites[1:]], strict=True)
-        moves.append([abs(now.effect.estimate - was.effect.estimate) for now, was in pairs])
-    assert (
-        np.median([each[0] for each in moves]) < 0.05 and np.median([max(each[1:]) for each in moves]) < 0.1
-    )
+        headline, *others = (abs(now.effect.estimate - was.effect.estimate) for now, was in pairs)
+        return headline < 0.05 and max(others) < 0.1
+
+    assert stays(mu=math.inf)
+    assert sum(stays(draw=draw) for draw in range(7)) >= 5  # noise alone passes a limit in one draw of seven
 
 
 def test_other_units_in_the_cohorts_rows_alone_do_not_swamp_the_other_sites():

@@ -38,8 +38,8 @@ def test_a_rare_large_harm_counts_in_the_headline_whatever_the_noise(with_a_rare
 def test_small_sites_allow_for_a_rare_large_harm_that_the_network_shows(with_a_rare_harm):
     """In any one draw, two of fourteen 95% intervals miss one time in seven."""
     entries = [site for each in with_a_rare_harm for site in each.sites]
-    given = [(site.own, site.effect) if site.own else (site.borrowed,) for site in entries]
-    assert np.mean([all(covers(each, 0.4) for each in intervals) for intervals in given]) >= 13 / 14
+    assert all(site.own for site in entries)
+    assert np.mean([covers(site.own, 0.4) and covers(site.effect, 0.4) for site in entries]) >= 13 / 14
 
 
 def test_a_sites_own_interval_allows_for_what_the_bounds_cut_as_the_headlines_does():
