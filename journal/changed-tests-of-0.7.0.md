@@ -105,4 +105,83 @@ Cells are the precision of the difference between the two cohorts at the first r
 The washouts have another outcome on each side, so only the rest was compared: 2.0 to 2.2 then, and 1.33 now. What a washout with several outcomes tells without decoys was not measured here.
 
 After this review, `test_nor_does_a_bad_link_to_etcds_leader` (H15) became `test_a_bad_link_to_etcds_leader_loses_no_site`. Once its mark was strict, it met its limit of 2 s by chance in one run of three.
-The new test keeps all that could fail in 0.6.0, where the mark was loose. Nobody else has checked this change.
+The new test kept all that could fail in 0.6.0, where the mark was loose. It has since gone with etcd.
+
+## A second review
+
+Another reviewer, who also wrote none of the changes, read those since `14a3f678`, and a few that came just before it. The reviewer read the changed lines of existing tests and checkers, and new files only where they replace a test.
+Figures that are "the author's" were not measured again.
+
+### Weaker than in 0.6.0
+
+| Check | What changed | State |
+|---|---|---|
+| `test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound` | Under a third left on 6 draws became under 0.44 on 48, after it failed. Ran: 0.6.0 leaves 0.27 on the six and 0.40 on the 48, and today's code 0.36 and 0.43 | The old limit was met by luck. But **the product is worse too**, by 0.035 with a paired standard error of 0.013, and 0.44 was fitted to today's figure. The third, on all 48, is back as an expected failure of W3 |
+| The two tests that an accepted summary outlives a power cut, or a restart of every coordinator | They now send Score's summary, and sent Profile's | **The promise is weaker, by design:** only Score's answers are synced, so other bytes may replace a Profile that was accepted and lost. `docs/http-api.md` says so. A new test has the same faults in Profile: the same request is made again, and the site counts once |
+| `faults_drop_no_site` and `every_study_ends` | They excuse a site that sat out, and a study whose rule needed it | Release 0.6.0 had no sitting out. `sits_out_only_for_cause` replays the studies on a fresh budget, as one analyst's and at the dearest cost. So it finds a needless sit-out in a short run, but none once that budget is spent, not even from a study's twin. The excuse for a failed study had no test of its bounds, and now has one |
+| `Version.is_whole` | A version in which a site sat out has its digest compared with no twin's, and no cold run's | Its bundle is still audited, and its summaries' bytes are still made again |
+| `more_noise` in the audit | As above, it takes the site's word | A needless rise would still change a whole version's digest, which twins and cold runs compare. In other versions nothing would notice |
+| `tests/omop/test_faults.py` | The paused site has 2,000 patients for 800, and wakes only once the killed one is back | **The data and timing were eased.** Release 0.6.0 planned again for a site that missed a round, and so gave the calm digest. That is no longer promised (P2, P28). No OMOP test now has a site that restarts during planning |
+| `test_contrasts_and_simultaneous_intervals`, "they share patients" | One draw became a ratio under 0.95 without noise, and a median of seven under 1. Ran: the old form fails, with 1.06 | Weaker for one study, and stricter for the method. The author's count is 3 failures in 20 draws, and 2 before. That is P5's noise in a standard error |
+| The scripted coordinator in `tests/site/harness.py` | Polls and answers come on a stream, and each whole frame is recorded | The headers of the stream's handshake are not recorded, so the search for patients' values does not read them |
+| The simulator's mutants `farewell-kept-for-good`, `batches-forgotten` and `earlier-answer-stands-in` | Directed scenarios catch them, with the same checkers | That shows that the checkers work, and no longer that random schedules find such faults. The author's count for the first is 0 of 300 seeds, from 1 of 40 |
+
+### Weaker, and restored
+
+Each was run, and passes.
+
+| Check | What had happened | Now |
+|---|---|---|
+| `test_sites_whose_proxies_reflect_the_confounder_differently_...` | The limit on the interval's width became one on its standard error | The width again. The false alarm was mended meanwhile: the limit holds in 24 of 24 draws, and in 21 on 0.6.0 |
+| `test_sites_that_stop_short_bias_no_risk_...` | One draw's width became the mean of ten | Each of the ten |
+| `test_an_on_treatment_risk_is_centred_...` | With noise, its limit of 0.58 standard errors had in effect become 0.87. The old form fails, with 0.64 | The old limit with noise, on 24 data sets, where it gives 0.40. The author's two checks stay |
+| `test_a_site_in_other_units_..._under_default_bounds` | One draw became the medians of seven. The old form fails, with 0.107 for 0.1 | Every limit without noise, and in five of the seven draws |
+| `test_small_sites_allow_for_a_rare_large_harm_...` | The six draws' share is as strict, but it let a borrowed interval stand for a site's own | Every site must have its own |
+| `test_only_a_study_whose_weak_terms_are_harmless_ends_sooner` | Sites of 5,000 rows became sites of 500 | Both, and those of 5,000 with harmful weak terms too. They end a round sooner than they did, by design |
+| `test_a_small_study_takes_fewer_steps_...` | Exact counts of rounds became upper limits | Exact again: 7, 8 and 7 |
+| The sparse stage's tests of swapped arms, nonsense and sound sites | They no longer noticed every extra round, and all cases of nonsense had forced steps | The rounds must match the steps. Only the case that needs it is forced |
+
+The on-treatment test has no expected failure beside it, since no fault was shown. On 240 data sets without noise, the main effect is 0.15 standard errors low and the secondary one 0.14, each give or take 0.07.
+So most of the -0.50 in the test's first twelve is their chance, as is about half of the -0.27 in [an earlier entry](one-estimator.md).
+
+### Replaced
+
+| Check | Verdict |
+|---|---|
+| **Estimates** | |
+| `test_an_outcome_that_never_varies_gives_no_zero_width_interval` | The old test was wrong: a 95% interval of pure noise must sometimes miss, and did when it was run. It must now hold 0 without noise, and in 10 of 12 draws |
+| The pooled lasso's optimum | The same data and limits, with stopping turned off. The default's stop must correlate with it above 0.995 |
+| The expected failures of W21 and P18 | Each had passed by chance, and now asks for more: 15 of 16, and half a standard error to spare. No passing check was lost |
+| The expected failures of K6 on fitting rounds, K30, and L1 | They pass, with the same bodies, except that L1's has more cases. With no reboot it asserts that the revocation is kept, in place of a stop |
+| `guesses` outside the digest | As strict, as the first review found |
+| Limits of screens and series, `rounds.json`, and patches and calls that follow a moved or reshaped function | They follow their code. The impossible vector of `test_open_sealing.py` spoils Score's own total, and no probe |
+| **[One arbiter](one-arbiter.md)** | |
+| Tests of etcd's process, ports, flags, elections and installer; the simulator's broken arbiter and the mutant `no-rehearsal` | They went with their code. `leave_epoch` forces the same new epoch, and the ballots have ten new mutants and a model |
+| Tests of processes, bad links and growth that ran on etcd | They run on Paxos with the same limits, H6's case among them, and are no longer skipped without etcd. A killed node's workers must end, where its etcd had to |
+| `test_wide_registrations_are_not_sent_again_while_they_travel` | As strict: the same link and records, through a whole replica. A draft in which three proposers shared the link timed out, and was not kept |
+| Two tests of a lost revocation | The machines now reboot too, since a running one [remembers it](witnessed-restores.md) |
+| Four tests in `test_old_homes.py` | They wait for a restarted coordinator before they grow the network. The restart's time was not their subject |
+| `test_a_coordinator_without_workers_is_named_...` | It sets the calendars alike. It had passed only where the seed drew no great skew |
+| **Streams** | |
+| The answer log, a lost file, `rigged.py`, `test_final_word.py` and the toy sites | The same assertions, on the new path. Odd seeds of the simulator treat summaries as large, so each path has half of the seeds |
+| The compiled case of `test_pages.py` | It went with its code |
+| **OMOP tables** | |
+| `test_shared_reading.py` | It went with the extracts. `test_store.py` has its damage, refresh, cancellation and long compilation. Damage may now stop a compilation, and `test_a_damaged_copy_is_made_again` has the recovery. Nothing follows the test of the extracts' room |
+| The engine's files, the limit of disk, small batches, full disks and kills during a load | As strict, or stricter. The limit of disk needs `memory_mb = 32` to spill at all |
+| Eunomia in Postgres | It loads the fields that Eunomia has, since a new optional one is not in CDM 5.3. The counts are the same |
+| `test_a_protocol_is_accepted` | Stricter: each protocol now runs to an estimate |
+| A set that is `during` itself | Still refused, in other words |
+| **Others** | |
+| `SparseFlags.only` and `extended` | They went with their code |
+| `test_acting.py` | It repeats a reload that the page's own refresh aborts. The assertions are the same |
+
+### Benchmarks
+
+| Benchmark | Verdict |
+|---|---|
+| `speed.omop.virtual` | The OMOP hour's costs, steps, faults and measure are unchanged. So it still charges for 12 sparse rounds, which real studies no longer take. The flat week's costs are new, and are a model. "Within a factor of two" allows a forecast 2 s more |
+| `speed.coordinator` | **The measure moved.** "Sites online after" now counts from the sites' start, and counted from the coordinators'. Do not set it beside older figures |
+| `speed.site_rounds` | **The measure moved.** It adds up all of a site's rounds, and leaves out child processes. `one_site.py`, which no longer ran, is gone |
+| `speed.crowd` | Its sites use the stream, and log an answer after it is sent |
+| `privacy.small_hospitals` | A screen now tells the budget its size, as a real one does |
+| `accuracy.late` | Shares over a half are new, and the others are unchanged |

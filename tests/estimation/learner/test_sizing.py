@@ -130,7 +130,7 @@ def test_small_sites_adjust_for_a_shape_that_the_panel_never_saw(
     [
         (55_000, math.inf, ["survey", "fit", "imbalance", "multiply"]),
         (55_000, -1.0, ["fit", "fit", "imbalance", "multiply", "multiply"]),
-        (5000, math.inf, ["survey", "fit", "imbalance", "multiply"]),
+        (5000, math.inf, ["fit", "fit", "imbalance", "multiply"]),
         (5000, -1.0, ["fit", "fit", "imbalance", "multiply", "multiply"]),
         (500, math.inf, ["fit", "fit", "imbalance", "multiply"]),
     ],

@@ -208,7 +208,7 @@ def test_sites_whose_proxies_reflect_the_confounder_differently_mislead_only_the
     estimate, (twin, error) = estimate_of(world, sites), two_stage(world.study(), sites)
     assert len(estimate.transfer.sites) == 4
     assert errors_from(estimate, world.effect) < 3
-    assert 3.92 * estimate.standard_error < 0.2  # a site may seem to lie apart, which widens the interval
+    assert estimate.effect.high - estimate.effect.low < 0.2
     assert abs(twin - world.effect) > 3 * error or error > 0.2
 
 
