@@ -167,9 +167,13 @@ async def test_a_study_gets_through_a_proxy_that_ends_long_tunnels(network, tell
 async def test_an_idle_site_keeps_one_tunnel_through_a_proxy_that_ends_idle_ones(network):
     async with proxy_of(network, "north", idle_s=3) as tunnels, asyncio.timeout(PATIENCE_S):
         await asyncio.to_thread(run_study, network)
-        while True:  # a busy machine may make the site ping, or even dial again
-            before = len(tunnels), await asyncio.to_thread(calls, network, routes.PING)
+
+        async def state():
+            pings = await asyncio.to_thread(calls, network, routes.PING)
+            return pings, len(tunnels), sum(not each.done() for each in tunnels)
+
+        before, after = None, await state()
+        while after != before or after[2] != 1:  # a busy machine may make the site ping, or even dial again
             await asyncio.sleep(4)
-            if before == (len(tunnels), await asyncio.to_thread(calls, network, routes.PING)):
-                break
-        assert sum(not each.done() for each in tunnels) == 1
+            before, after = after, await state()
+    assert after == before and after[2] == 1

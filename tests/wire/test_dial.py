@@ -361,3 +361,10 @@ async def test_no_call_follows_a_redirect(dial, status):
         with pytest.raises(Unreachable):
             await dialler.fetch(routes.BUNDLE, study="s")
     assert not calls
+
+
+async def test_a_coordinator_that_has_no_streams_is_polled_by_http(dial):
+    async def earlier_release(request):
+        return await (says_no if request.path == routes.STREAM.path else sound)(request)
+
+    assert (await (await dial(earlier_release)).poll(b"{}")).body == b"whole"
