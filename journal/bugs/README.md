@@ -1079,3 +1079,4 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [first-gradient-stated-half-its-noise](first-gradient-stated-half-its-noise.md) | The sparse model's first gradient stated half of its noise |
 | [raised-noise-drops-a-site](raised-noise-drops-a-site.md) | A site that raised its noise was dropped |
 | [raised-noise-miscounts-rows](raised-noise-miscounts-rows.md) | A site that raised its noise misstated its rows |
+| [stand-in-refusal-is-recovered](stand-in-refusal-is-recovered.md) | A site that rejoined said that it had lost its record |

@@ -144,3 +144,17 @@ def test_an_outdated_site_that_is_removed_stays_out_until_it_is_upgraded(simulat
         site.protocol = api.PROTOCOL
         await site.register()
         assert (await site.work()).registered
+
+
+def test_a_site_is_not_told_that_it_sent_the_refusal_which_stands_for_its_withdrawal(simulated):
+    @simulated
+    async def _(net):
+        await net.start({"a": {"rows": 3000, "took_s": 2}, "b": {"rows": 200}})
+        site, study = net.sites["b"], await net.analyst.submit("k")
+        while (study, "score") not in site.answered:
+            await asyncio.sleep(0.05)
+        await site.call(lambda c: c.sites.decisions.withdraw("b"), 5)
+        assert (await net.analyst.until(study)).state == "published"
+        assert await received(site) == [(study, "profile"), (study, "fit")]
+        page = await site.call(lambda c: c.sites.received("b", site_api.Enquiry()))
+        assert [each.study for each in page.studies] == [study]

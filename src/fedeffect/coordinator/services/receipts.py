@@ -11,6 +11,7 @@ from itertools import pairwise
 import msgspec
 from msgspec.structs import asdict, replace
 
+from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry, Turn
 from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache
@@ -25,6 +26,8 @@ from fedeffect.messages.sealed import is_sealed
 from fedeffect.wire import site_api
 
 PAGE = 200  # studies in one reply, by judgement
+_STAND_INS = rounds.WITHDRAWN, rounds.BAD_ENVELOPES.reason, rounds.BAD_SUMS.reason
+"""No site sends these refusals. The answer that one replaced still counts for the privacy budget."""
 
 
 def is_finished(ledger_cache: LedgerCache, site: str, study: str) -> bool:
@@ -45,7 +48,7 @@ async def received_from(ledger_cache: LedgerCache, site: str, since: str | None)
     lines = ledger_cache.beyond(first, PAGE + 1)
     sent = await asyncio.gather(*(_in_study(ledger_cache, view, site, line) for line in lines[:PAGE]))
     found = [[answer for _, answer in each] for each in sent]
-    answers = tuple(answer for each in found for answer in each)
+    answers = tuple(answer for each in found for answer in each if answer.note not in _STAND_INS)
     studies = tuple(filter(None, (_answered(view, each) for each in found)))
     return site_api.Received(
         answers=answers, studies=studies, next=lines[PAGE].id if len(lines) > PAGE else None
