@@ -20,7 +20,7 @@ The compiler adds a history and the latest measurements for each day on which an
 
 ## Events on the day of a start
 
-Dates do not give a day's order. If events come first, the patients who had one never faced that day's choice. If starts come first, they did, and those with no start must be weighted up. In the simulated hospitals, with 1.8% ending on each early day, taking events to come first when starts did moved the effect by 3 standard errors.
+Dates do not give a day's order. If events come first, the patients who had one never faced that day's choice. If starts come first, they did, and those with no start must be weighted up. In the simulated hospitals, 1.8% end on each early day, so this matters. In one draw where starts could follow an event on its day, and were likelier then, taking events to come first moved the effect by 3 standard errors.
 
 The Census counts the events on the day of a start, times their odds against that start, over the events with no start. That ratio is 0 if events come first, and the drug's first-day ratio if starts do.
 
