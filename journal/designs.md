@@ -26,7 +26,3 @@ The sets that proxies read are left out of the history, since adjusting for a pr
 The model of having a value sees the history only through the scores for the treatment and the outcome, and the number of concepts. A code that predicts testing and nothing else is not weighted for. That biases nothing unless it also predicts the value.
 
 [Matching](matching.md) and [grace periods](grace-periods.md) have their own entries.
-
-## Open
-
-Where half of the sites have a proxy reversed, a sound site was said to lie apart in 3 of 11 draws, and the interval was then 2.5 to 6 times as wide. That was not traced.

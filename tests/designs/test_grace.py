@@ -156,6 +156,7 @@ def test_overlap_fails_if_nobody_starts_after_discharge(tmp_path):
     assert checks(estimate)["overlap"].verdict == checks(estimate)["grace_period"].verdict == "fail"
     assert "discharged" in checks(estimate)["grace_period"].sentence
     assert estimate.effect.high - estimate.effect.low > 0.2
+    assert not any("estimand" in each for each in estimate.warnings)
 
 
 def test_a_treatment_that_answers_the_outcome_is_warned_of(tmp_path):

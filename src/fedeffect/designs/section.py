@@ -18,13 +18,16 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Whether its weights can be tilted to give the effect in other populations too."""
     selects_by_covariates: ClassVar[bool] = False
     """Whether the covariates decide who counts, so that a hospital must allow them in the role "cohort"."""
-    remedy: ClassVar[str] = ""
-    """For poor overlap, if it is not another estimand."""
 
     @property
     def title(self) -> str:
         """As a study file has it."""
         return f"[{self.folder}]"
+
+    @property
+    def remedy(self) -> str:
+        """For poor overlap, if it is not another estimand."""
+        return ""
 
     @property
     def estimand(self) -> "Estimand":

@@ -54,7 +54,7 @@ def combine(
     checks = [diagnostics.balance(everyone, table_one), *diagnostics.diagnostics(everyone)]
     checks += [diagnostics.deaths(everyone)] if question.measures else []
     flags = history.balance(everyone, asked.history, question) if asked.history else None
-    checks += [history.diagnostic(flags)] if flags else []
+    checks += [history.diagnostic(flags, network.everyone.remedy)] if flags else []
     checks += combine_of(network).diagnostics()
     checks += [controls.diagnostic()] * bool(question.negative_controls)
     checks.append(coding_check(network, network.sites))

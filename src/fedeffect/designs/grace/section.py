@@ -12,13 +12,16 @@ if TYPE_CHECKING:
 class Grace(Section, frozen=True, kw_only=True):
     folder: ClassVar[str] = "grace"
     has_other_estimands: ClassVar[bool] = False
-    remedy: ClassVar[str] = "Narrow the cohort, shorten `grace_days`, or use a landmark."
 
     days: int
 
     @property
     def title(self) -> str:
         return "`grace_days`"
+
+    @property
+    def remedy(self) -> str:
+        return "Narrow the cohort, shorten `grace_days`, or use a landmark."
 
     @property
     def has_inverse_weights(self) -> bool:

@@ -34,6 +34,10 @@ class Matching(Section, frozen=True, kw_only=True):
         return "ate" if self.strata else "att"
 
     @property
+    def remedy(self) -> str:
+        return "Narrow the cohort, or set `trim`." if self.ratio else ""
+
+    @property
     def has_inverse_weights(self) -> bool:
         return bool(self.strata)
 
