@@ -24,6 +24,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [merged-models](merged-models.md) | Why does a large site score most rows with one short model, and where does Score's time still go? |
 | [fast-fits](fast-fits.md) | What makes the fits quicker, and why did the search stay slow? |
 | [quick-planning](quick-planning.md) | How are the planning rounds made cheaper without losing accuracy? |
+| [fewer-rounds](fewer-rounds.md) | Which rounds can be shared or left out, and at what cost in accuracy? |
 | [training-steps](training-steps.md) | Where does the time go in a step of the neural network's training? |
 | [cold-path](cold-path.md) | Where does the time go between a file and its first study? |
 | [listed-columns](listed-columns.md) | What is the least work between a file and its first round? |
@@ -172,6 +173,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [first-use-of-totals](first-use-of-totals.md) | What went wrong when a model first used estimates from totals as an analyst would? |
 | [first-operation-of-sealing](first-operation-of-sealing.md) | What went wrong when a model first operated sealing, decisions and OMOP sites? |
 | [screens](screens.md) | How is every pair of several arms screened, and what do studies still share? |
+| [large-screens](large-screens.md) | What does a screen of 30,000 estimates need? |
 | [omop-protocols](omop-protocols.md) | Which of 20 public protocols can be written as study files? |
 | [synthetic-omop](synthetic-omop.md) | How is an OMOP network with known effects made? |
 | [second-use-of-totals](second-use-of-totals.md) | What went wrong when a model used the one estimator as an analyst would? |
