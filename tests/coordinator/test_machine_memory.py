@@ -44,3 +44,13 @@ def test_one_that_cannot_be_brought_up_to_date_vouches_for_nothing(memory, monke
 def test_nor_does_one_that_is_damaged_or_that_others_could_write(memory, spoil):
     spoil(memory.path)
     assert of().read() is None
+
+
+def test_a_kill_while_it_is_rewritten_leaves_the_last_one(memory, monkeypatch):
+    def killed(*_):
+        raise SystemExit
+
+    monkeypatch.setattr(machine_memory, "write_file", killed)
+    with pytest.raises(SystemExit):
+        memory.write(SEEN | {"c3"})
+    assert of().read() == SEEN

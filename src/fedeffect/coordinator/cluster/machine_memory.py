@@ -47,8 +47,11 @@ class MachineMemory:
         with suppress(OSError):
             self.path.parent.mkdir(mode=0o700, exist_ok=True)
             self._check_private()
-            self.path.unlink(missing_ok=True)
-            write_file(self.path, content)
+            try:
+                write_file(self.path, content)
+            except OSError:
+                self.path.unlink(missing_ok=True)
+                raise
             self._written = content
 
     def _check_private(self) -> None:
