@@ -165,6 +165,7 @@ So most of the -0.50 in the test's first twelve is their chance, as is about hal
 | **Streams** | |
 | The answer log, a lost file, `rigged.py`, `test_final_word.py` and the toy sites | The same assertions, on the new path. Odd seeds of the simulator treat summaries as large, so each path has half of the seeds |
 | The compiled case of `test_pages.py` | It went with its code |
+| `test_an_idle_site_keeps_one_tunnel_...`, which is new in this release | It waits for four quiet seconds with one tunnel, where it judged the first four quiet seconds. A second tunnel that stays open still fails it |
 | **OMOP tables** | |
 | `test_shared_reading.py` | It went with the extracts. `test_store.py` has its damage, refresh, cancellation and long compilation. Damage may now stop a compilation, and `test_a_damaged_copy_is_made_again` has the recovery. Nothing follows the test of the extracts' room |
 | The engine's files, the limit of disk, small batches, full disks and kills during a load | As strict, or stricter. The limit of disk needs `memory_mb = 32` to spill at all |
