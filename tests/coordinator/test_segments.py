@@ -7,9 +7,11 @@ import pytest
 from msgspec import msgpack
 
 from fedeffect.coordinator.cluster import segments
+from fedeffect.coordinator.services import receipts
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import packs
 from fedeffect.exact.message import sha256
+from fedeffect.wire.site_api import Enquiry
 from tests.coordinator.test_answers import open_round, open_score
 from tests.coordinator.test_sealed_rounds import version, waiting_for
 from tests.coordinator.toy import chunks, key_of
@@ -132,6 +134,28 @@ def test_segments_become_the_versions_packs_and_keep_nothing_of_a_site_that_left
         assert summaries.keys() == MANY.keys() - {removed} and slices.keys() <= {*summaries.values()}
         for machine in net.world.machines.values():
             assert not spoilt & machine.files.keys() and all(map(machine.has_file, named))
+
+
+def test_a_site_that_lost_its_record_is_told_the_cost_of_a_summary_in_a_segment(simulated, monkeypatch):
+    async def at_once(work, *arguments):
+        return work(*arguments)
+
+    read = []
+    monkeypatch.setattr(asyncio, "to_thread", at_once)
+    monkeypatch.setattr(receipts, "_with_cost", lambda study, _, summary: read.append(summary) or study)
+
+    @simulated
+    async def _(net):
+        await net.start(MANY)
+        study = await waiting_for(net, "s00")
+        await asyncio.sleep(1)
+        parts = net.driver_of(study).run.coordinator.components
+        entries = parts.answer_store.entries(parts.ledger_cache.active[study].key).values()
+        entry = next(entry for entry in entries if entry.slice)
+        told = await net.sites[entry.site].call(
+            lambda c: c.sites.received(entry.site, Enquiry(costs_of=(study,)))
+        )
+        assert [each.study for each in told.studies] == [study] and sha256(read.pop()) == entry.summary
 
 
 @pytest.mark.parametrize("count", [2, 15, 16, 300])

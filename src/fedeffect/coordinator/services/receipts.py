@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.answer_store import AnswerStore, RoundKey
 from fedeffect.coordinator.state.archive import ArchiveEntry, Turn
 from fedeffect.coordinator.state.ledger_cache import FIRST, LedgerCache
 from fedeffect.coordinator.state.packs import read_packed
@@ -56,7 +57,7 @@ async def received_from(ledger_cache: LedgerCache, site: str, since: str | None)
 
 
 async def with_costs(
-    ledger: Ledger, ledger_cache: LedgerCache, site: str, studies: Iterable[str]
+    ledger: Ledger, ledger_cache: LedgerCache, answer_store: AnswerStore, site: str, studies: Iterable[str]
 ) -> site_api.Received:
     """These studies, each with what the site's last Score summary cost its privacy budget."""
     view, found = await ledger_cache.sync(), []
@@ -69,6 +70,9 @@ async def with_costs(
         if scores and (answered := _answered(view, [each for _, each in sent])):
             round, summary = scores[-1]
             packs = {pack for stage in records.stages_of(view, study) for pack in stage.packs}
+            entry = answer_store.entries(RoundKey(study, round.number, round.request)).get(site)
+            if entry and entry.slice and entry.summary == summary:  # the segment of an open round
+                packs = {entry.slice.pack}
             with suppress(MissingFile, Unavailable, ValueError, LookupError):  # it is then charged the most
                 files = await ledger.read_file(round.request), await read_packed(ledger, packs, summary)
                 found.append(await asyncio.to_thread(_with_cost, answered, *files))

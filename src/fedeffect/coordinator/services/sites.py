@@ -179,7 +179,8 @@ class SiteService:
             if enquiry.policy:
                 await self.decisions.keep_policy(site, enquiry.policy)
             if studies := enquiry.costs_of:
-                return await receipts.with_costs(self._components.ledger, self._ledger_cache, site, studies)
+                ledger, answer_store = self._components.ledger, self._components.answer_store
+                return await receipts.with_costs(ledger, self._ledger_cache, answer_store, site, studies)
             return await receipts.received_from(self._ledger_cache, site, enquiry.since)
 
     async def request(self, site: str, round: RoundKey) -> str:
