@@ -40,6 +40,7 @@ Counting more of the balancing as evidence of bias was tried, and changed nothin
 ## Open
 
 - A drug that is started because of the outcome, on its day, looks harmful. A check warns, and nothing corrects it.
+- Hazard ratios covered in 85% to 98% of draws, by world, and under 93% in five of eight: [the figures](../docs/accuracy.md#other-designs). No outcome's model corrects them.
 - Models of censoring and of missing values are fitted without the clones' weights.
 - The dense fits' noise is not raised for a patient's days. With 6 days, one patient moved an entry about twice as far as in a study with a landmark. Those sums are seen only in totals.
 - A site stores up to 32 histories for an entry. No large site was timed.

@@ -29,6 +29,8 @@ Through the whole pipeline, one patient moved no entry by more than 0.9 deviatio
 
 `python -m benchmarks.accuracy.designs.matchit` gives MatchIt 4.7.2 and `coxph` the same score and order, with no noise. In 9 runs no weight differed. Hazard ratios were within 0.0002 without censoring, and within 0.0022 with it, since fedeffect groups time and weights for censoring.
 
+At one site, the Score round of 1:4 matching held at most 123 MB with a million rows, and 132 MB with three million.
+
 ## Open
 
 - Five strata leave bias. The textbook interval then covers as little as 68%, and ours is over 1.15 times as wide, to cover.
