@@ -167,6 +167,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [console-without-script](console-without-script.md) | How do pages with no script print, search and tell of a newer version? |
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
+| [check-of-streams-and-designs](check-of-streams-and-designs.md) | What did an outside check of streams, the store and the new designs find? |
 | [changed-tests](changed-tests.md) | Which tests were weakened between releases? |
 | [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
 | [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |
