@@ -32,7 +32,7 @@ _HOLDS = {
     "profiles": "It begins once most of its sites have described their tables.",
     "absent_sites": "It cannot publish without {sites}.",
     "slow_sites": "It is slowed by {sites}.",
-    "wait_s": "Its coverage rule gives {sites} until `wait_s` is over, and can then do without.",
+    "wait_s": "It can publish without {sites} once its coverage rule's time is up.",
 }
 _BLOCKS = "▁▂▃▄▅▆▇█"
 

@@ -26,7 +26,7 @@ _STEPS = {
     "map": "Learning shared features",
     "fit": "Fitting the models",
     "learn": "Fitting the models",
-    "census": "Counting events",
+    "census": "Fitting the models",
     "bridge": "Relating the proxies",
     "score": "Scoring every patient",
 }

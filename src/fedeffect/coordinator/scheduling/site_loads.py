@@ -9,7 +9,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from fedeffect.coordinator.cluster.presence import Presence
-from fedeffect.coordinator.scheduling.stragglers import line_through
+from fedeffect.coordinator.scheduling.stragglers import BRIEF_S, line_through
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.wire.api import SECONDS_STEP
 from fedeffect.wire.network_api import HISTORY_STEP_S, HISTORY_STEPS, History
@@ -41,8 +41,9 @@ class SiteLoads:
         self._step_ends = self._next_sample = -math.inf
 
     def history(self, site: str) -> History:
+        """Sites round their times, so a second is added to both sides of a pace."""
         past, step = self._past.get(site, History()), self._steps.get(site, _Step())
-        pace = round(step.computed_s / step.usual_s, 1) if step.usual_s else None
+        pace = round((step.computed_s + BRIEF_S) / (step.usual_s + BRIEF_S), 1) if step.usual_s else None
         return History(
             pace=(*past.pace[1 - HISTORY_STEPS :], pace),
             backlog=(*past.backlog[1 - HISTORY_STEPS :], step.backlog),
