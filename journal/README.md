@@ -244,6 +244,9 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [open-privacy-holes](open-privacy-holes.md) | Privacy holes that stay open |
 | [outcomes-measured-again](outcomes-measured-again.md) | Outcomes' known bugs, measured again |
 | [answers-stand](answers-stand.md) | How does a late site adapt to a plan, so that the others need not answer again? |
+| [the-long-tail](the-long-tail.md) | Why were the slowest studies slow, and how much of that can coordination remove? |
+| [showing-the-wait](showing-the-wait.md) | How is a study's time left forecast, and a site's pace measured? |
+| [what-the-budget-missed](what-the-budget-missed.md) | Which undercharges were closed, why one was not, and how does a screen last? |
 | [one-scheduler](one-scheduler.md) | Where does the wait go once answers stand, and what did each rule gain? |
 | [plans-that-suit](plans-that-suit.md) | A plan must suit the patients that it scores |
 | [policy-in-force](policy-in-force.md) | The policy in force is computed, and the file is the hospital's alone |

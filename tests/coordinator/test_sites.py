@@ -158,3 +158,14 @@ def test_a_site_is_not_told_that_it_sent_the_refusal_which_stands_for_its_withdr
         assert await received(site) == [(study, "profile"), (study, "fit")]
         page = await site.call(lambda c: c.sites.received("b", site_api.Enquiry()))
         assert [each.study for each in page.studies] == [study]
+
+
+@pytest.mark.parametrize("naming", [{"coverage": {"required": ["a"]}}, {"sites": {"only": ["a", "b"]}}])
+def test_a_study_that_names_a_withdrawn_site_is_told_so_and_offered_no_other(simulated, naming):
+    @simulated
+    async def _(net):
+        await net.start(SITES)
+        (site := net.sites["a"]).stop()
+        await site.call(lambda c: c.sites.decisions.remove("a"))
+        with pytest.raises(Denied, match=r"site 'a' has withdrawn from the network\.$"):
+            await net.analyst.submit("k", **naming)

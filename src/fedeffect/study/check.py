@@ -168,6 +168,8 @@ def check_sites(study: Study, members: Collection[str], withdrawn: Collection[st
         named += [("site", site) for site in study.sites.only]
         named += [("site", site) for site in study.sites.exclude if site not in withdrawn]
     for what, site in named:
+        if site in withdrawn and site not in members:
+            raise StudyError(f"The {what} {site!r} has withdrawn from the network.")
         if site not in members:
             raise StudyError(unknown(what, site, members))
     if not any(map(study.includes, members)):

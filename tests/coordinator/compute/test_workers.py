@@ -14,7 +14,7 @@ import pytest
 
 from fedeffect.coordinator.compute import pool as pools
 from fedeffect.coordinator.compute import workers
-from fedeffect.coordinator.compute.interface import ComputeError
+from fedeffect.coordinator.compute.interface import ComputeError, for_analyst
 from fedeffect.ledger import Unavailable
 
 
@@ -157,3 +157,16 @@ async def test_a_pool_that_is_closed_in_the_middle_of_a_job_logs_no_error(caplog
     await asyncio.sleep(1)
     gc.collect()
     assert not caplog.records
+
+
+async def test_an_analysts_job_waits_for_no_backlog_of_anothers():
+    ended = []
+
+    async def run(analyst):
+        for_analyst.set(analyst)
+        await pool.run(abs, -1)
+        ended.append(analyst)
+
+    with closing(pools.ProcessPool(1)) as pool:
+        await asyncio.gather(*map(run, ["ada"] * 10 + ["bob"]))
+    assert ended.index("bob") == 1

@@ -1,6 +1,7 @@
 """The statistics as a coordinator uses them: files in, files out, and never on the event loop."""
 
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeVar
@@ -20,6 +21,9 @@ if TYPE_CHECKING:  # workers import this, and start sooner without the ciphers
 T = TypeVar("T")
 Summaries = Mapping[str, str]
 """The hash of each site's summary. `packs.located` says which are not files of their own."""
+
+for_analyst: ContextVar[str] = ContextVar("for_analyst", default="")
+"""The owner of the study that this task works on."""
 
 
 class Extent(NamedTuple):

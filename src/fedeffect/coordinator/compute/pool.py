@@ -4,6 +4,7 @@ import asyncio
 import logging
 import multiprocessing
 import os
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from fedeffect.coordinator.compute import jobs
+from fedeffect.coordinator.compute.interface import for_analyst
 from fedeffect.ledger import Unavailable
 
 log = logging.getLogger(__name__)
@@ -100,6 +102,7 @@ class ProcessPool:
         # After kill -9, multiprocessing's helper tidies up, and would say so in the middle of a JSON log.
         os.environ.setdefault("PYTHONWARNINGS", "ignore:resource_tracker")
         self._places = asyncio.Semaphore(size)
+        self._lanes: defaultdict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(size))
         self._idle: list[_Worker] = []
         self._jobs: set[asyncio.Task[Any]] = set()
         self._workers: set[_Worker] = set()
@@ -115,11 +118,15 @@ class ProcessPool:
             self._warming = asyncio.create_task(self._keep_trying())
 
     async def run(self, job: Callable[..., T], *arguments: Any) -> T:
-        """A caller that gives up leaves its job running, since the worker is busy until it ends."""
-        await self._places.acquire()
-        self._jobs.add(task := asyncio.create_task(self._attempt(job, *arguments)))
-        task.add_done_callback(self._finished)
-        return await asyncio.shield(task)
+        """A caller that gives up leaves its job running, since the worker is busy until it ends.
+
+        An analyst has no more jobs in hand than there are workers, so nobody queues behind another's backlog.
+        """
+        async with self._lanes[for_analyst.get()]:
+            await self._places.acquire()
+            self._jobs.add(task := asyncio.create_task(self._attempt(job, *arguments)))
+            task.add_done_callback(self._finished)
+            return await asyncio.shield(task)
 
     def close(self) -> None:
         for task in filter(None, (*self._jobs, self._warming)):

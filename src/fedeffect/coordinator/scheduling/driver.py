@@ -15,6 +15,7 @@ from contextlib import suppress
 from functools import partial
 
 from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.compute.interface import for_analyst
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.bounds import Bounder
 from fedeffect.coordinator.scheduling.scheduler import TICK_S, Move, Scheduler
@@ -192,14 +193,15 @@ class Driver:
         rank = gossip.rank(study)
         wait_s = max(rank, 1) * OVERDUE_S if gossip.busy_elsewhere(study) else rank * TURN_S
         if time - self._due_since[study][1] >= wait_s:
-            self._working[study] = line.number, asyncio.create_task(self._act(study, action))
+            self._working[study] = line.number, asyncio.create_task(self._act(study, line.owner, action))
 
     def _is_revising(self) -> bool:
         """One late version at a time: a site that returns may bring news for hundreds of studies."""
         lines = self._ledger_cache.lines
         return any(lines[study].state == "published" for study in self._working)
 
-    async def _act(self, study: str, action: Action) -> None:
+    async def _act(self, study: str, owner: str, action: Action) -> None:
+        for_analyst.set(owner)
         rest_s = TICK_S
         try:
             await action()
