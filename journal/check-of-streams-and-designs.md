@@ -88,7 +88,7 @@ The one miss did not recur, but all three matched measures err towards zero, and
 
 | Find | State |
 |---|---|
-| One analyst's backlog delays another's study (`backlog_starves`) | **Open** |
+| One analyst's backlog delays another's study (`backlog_starves`) | Fixed: [the coordinator's workers were not shared among analysts](the-long-tail.md#a-backlog-of-estimates) |
 | A bundle's export took 5 to 6 s four times, and over 8 s twice, while other calls there took under a second. A guess is that it queues behind planning for a worker | **Open**, and the cause is unconfirmed |
 | After `site withdraw` and `site rejoin`, a site with a whole record warned `record_lost`, and logged refusals that it never sent | Fixed in `2d62af53a`† |
 | Requiring a withdrawn site gives "Unknown required site 'mid3'. Did you mean 'mid2'?", which names another hospital | **Open** |
