@@ -69,3 +69,59 @@ At 1,000 sites all 40 bundles audited, 20 of 21 intervals covered, and no read w
 ## After them
 
 The same question, on the same machines: what did the streams, the store, the kernels and the fewer rounds gain at full size, and where has the bottleneck gone?
+
+This is commit `98fd9df5`, with the same tables, arrivals and faults, on new machines. These had AVX-512, and their loop took 4.1 to 9.3 ms. The largest hospital's took 8.0, where it had taken 10.1, so part of any gain is the machines'.
+We stopped the OMOP hour after 33 minutes. Its column has the same nine studies as before.
+
+| | 40 OMOP sites, 60M patients, faults | 1,000 sites, one study | 1,000 sites, 800 queued |
+|---|--:|--:|--:|
+| Studies | 9 | 3 | 21 |
+| **Took, s: median (range)** | **153 (121-566)** | **26 (23-32)** | 267 (160-442); **about 210 an hour** |
+| **The limit** | **7**, or the rule's wait | **2.8** | **1,570 an hour** |
+| Rounds; MB sent up | 21; 214 | 11; 90 | 10; 86 |
+| *Mean s until: half; 90%; last; waits no more; next stage* | | | |
+| Admission | 0.1 | 0.9 | 172 |
+| Profile, with compiling | 4; 28; 56; 63; 64 | 1.3; 1.9; 2.0; 3.6; 5.6 | 13; 19; 27; 27; 31 |
+| Learn | 13; 19; 26; 31; 41 | 4.1; 5.8; 5.9; 5.9; 9.4 | 17; 41; 45; 45; 58 |
+| Census | 0.8; 1.5; 2.5; 2.8; 3.0 | 0.6; 0.9; 1.1; 1.1; 1.6 | 1.4; 4.6; 7.0; 7.0; 8.5 |
+| Score | 2.1; 8.0; 120; 123; 125 | 2.2; 3.4; 3.8; 3.8; 9.8 | 3.7; 8.5; 12; 12; 21 |
+| **The long tail,** from 90% to the last, s | **149** | 0.8 | 18 |
+| One site's answer to one round, s: typical; slowest 1% | 0.7; 15 | 1.5; 4.2 | 3.1; 68 |
+| An analyst's read, ms: typical; slowest 1% | Not measured | 16; 184 | 55; 1,045 |
+| *Sites' time up to the 90%* | | | |
+| Computing | 19% | 23% | 5% |
+| Sending | 8% | 27% | 32% |
+| On disk | 0% | Not measured | Not measured |
+| Waiting for other sites | 58% | 32% | 46% |
+| Waiting for the request | 7% | 14% | 17% |
+| Behind other work; on a lock or timer; stopped by a fault | 4%; 1%; 2% | 4% | 1% |
+| *Why the last was last, by the tail's length* | | | |
+| A fault: frozen, crashed or slowed | 69% | Left behind, so never last | The same |
+| More work, or a slower machine | 17% | 54% | 20% |
+| Behind other studies | 13% | 2% | 5% |
+| Waiting for the coordinator, or sending to it | 1% | 45% | 75% |
+
+Both rates an hour are of the last three fifths of seven minutes, since the first studies took three to publish. Over the whole seven minutes the client saw 18 publish before, and 17 now.
+The logs have a few more, which published just after it had stopped.
+
+The nine studies waited 85 s beyond their rule at the median, where they had waited 155. Of all 19 that had been submitted, 15 had published and audited. They waited 55 s beyond it at the median, and **654 s at worst, against a goal of 150 for the 95th percentile.**
+Of their 1,200 differences, 93.5% covered, and of their hazard ratios 93.8%. Three of the other four needed every site, and one site was frozen. No study was planned again, and the rare pair left Profile, though no machine was lost this time.
+At 1,000 sites all 37 bundles audited, all 20 intervals covered, and no read was stale. One study failed for the sites that lack a lab.
+
+### What stands in the way
+
+- **At 1,000 sites the streams gained nothing that an analyst would notice.** A coordinator wrote a third of the bytes to disk, and held 1.4 GiB for 1.6. But closing rounds still takes 12 s of one study, of which 4 to 7 open, combine and store Score. Behind the queue each event loop still spent 13 to 15 core-seconds a study. A profile of the loops was flat: 29% in uvloop itself, 20% under authorisation and 17% in pushing work. They were only about 55% busy, so admitting more studies at once is the next thing to try. We did not find out how much of the sites' sending was the tunnels.
+- **Compiling at 8M patients is still 24 to 75 s, and runs on little more than one of eight cores.** The store made it ten times cheaper at 1M patients on our own machine, and far less so here. In 25 s of samples, the search for outages was 54% of compiling, and reading and checking pages 29%. Neither shrinks much with the cohort. This is the first thing to fix, since a slowed site multiplies it.
+- **The three worst waits were for a site that the rule needed.** Two strict studies met the largest site while it ran nine times slow, and one of them took 526 s where it had taken 381. That site abandoned its task once, and we did not find out why. The third met a site with 10% of the patients, which froze for 577 s just after the study had begun. The measure does not excuse that, and only a study that ends within 84 s would have escaped it.
+- **Learn halved, as its bytes did.** It is still 41 s, for a limit of 6.
+
+## One machine, beside 0.6.0
+
+Release 0.6.0 and commit `e4b13a21` took turns on 32 idle cores, three times each, on new data. Every OMOP result was audited, and 78 of its 80 differences covered in each.
+
+| Seconds; core-seconds | 0.6.0 | Now | Goal, s |
+|---|---|---|---|
+| The README's study | 8.8, 9.0, 8.8; about 30 | 6.4, 7.1, 6.8; about 24 | 4 |
+| A site of 1M patients from cold files, on four cores | 22.4, 21.6, 23.2; 44 to 48 | 20.8, 23.8, 22.7; 30 to 35 | The script's 6.5 to 7.1 |
+
+So a cold study computes a quarter less and takes as long, since it keeps only 1.45 of its four cores busy.
