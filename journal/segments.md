@@ -31,9 +31,9 @@ Disk writes fell to about a third, and the threads' time by nearly half. The eve
 
 The second copy of everything would have raised the traffic between coordinators by about a fifth, by our count. Most of the bytes are in the large summaries.
 
-## A bug that real nodes found
+## A bug that was found by reading
 
-A site that has lost its record asks what its Score summaries cost. That looked only in versions' packs and in loose files, so a summary in an open round's segment was charged the most, and the site sat out of a study that it could afford.
+A site that has lost its record asks what its Score summaries cost. That looked only in versions' packs and in loose files, so a summary in an open round's segment was charged the most.
 It now looks in the segment too. A Score round that closed with no version is still charged the most, as it always was once its files had been collected.
 
 ## Not done

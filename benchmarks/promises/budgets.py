@@ -17,11 +17,12 @@ from fedeffect.data.sources.source import Source
 from fedeffect.disclosure.cost import DRY_RUN, expected_cost
 from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.policy import Approval, Policy
-from fedeffect.site.access.verdict import SITS_OUT, Verdict
+from fedeffect.site.access.verdict import Verdict
 from fedeffect.site.database import Database
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.study.model import Question
 from fedeffect.study.parse import parse_study
+from fedeffect.wire.decisions import SITS_OUT
 
 _NAMED = re.compile(r"([\w-]+(?:, [\w-]+)*): " + re.escape(SITS_OUT))
 _ANYONE = "anyone"

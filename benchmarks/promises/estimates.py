@@ -9,7 +9,7 @@ from typing import Self
 from benchmarks.promises.questions import questions
 from benchmarks.promises.record import Call, Content, Posed, Record, Seen, SiteEntry
 from fedeffect import synth
-from fedeffect.site.access.verdict import SITS_OUT
+from fedeffect.wire.decisions import SITS_OUT
 
 CONTRIBUTED = ("included", "discordant")
 MISSING = ("absent", "declined", "not_estimable")

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from benchmarks.promises.estimates import CONTRIBUTED, Counts, Version, versions
 from benchmarks.promises.record import NO_ANSWER, Record
-from fedeffect.site.access.verdict import SITS_OUT
+from fedeffect.wire.decisions import SITS_OUT
 
 STEADY_S = 2.0
 """A coordinator that answers its own reader at least this often is serving."""

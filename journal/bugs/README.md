@@ -1080,3 +1080,4 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [raised-noise-drops-a-site](raised-noise-drops-a-site.md) | A site that raised its noise was dropped |
 | [raised-noise-miscounts-rows](raised-noise-miscounts-rows.md) | A site that raised its noise misstated its rows |
 | [stand-in-refusal-is-recovered](stand-in-refusal-is-recovered.md) | A site that rejoined said that it had lost its record |
+| [sitting-out-is-charged-on-recovery](sitting-out-is-charged-on-recovery.md) | A site that lost its record was charged for sitting out |

@@ -9,6 +9,7 @@ from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.services import delays, receipts
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.wire import api, site_api
+from fedeffect.wire.decisions import SITS_OUT
 from tests.coordinator.toy import COLUMNS, Analyst
 
 SITES = {"a": {"rows": 300}, "b": {"rows": 200}}
@@ -169,3 +170,15 @@ def test_a_study_that_names_a_withdrawn_site_is_told_so_and_offered_no_other(sim
         await site.call(lambda c: c.sites.decisions.remove("a"))
         with pytest.raises(Denied, match=r"site 'a' has withdrawn from the network\.$"):
             await net.analyst.submit("k", **naming)
+
+
+@pytest.mark.parametrize(("reason", "charged"), [(SITS_OUT, []), ("It has one arm.", ["refusal"])])
+def test_a_site_that_lost_its_record_is_not_charged_for_sitting_out(simulated, reason, charged):
+    @simulated
+    async def _(net):
+        refusal = site_api.Refusal(status="declined", reason=reason)
+        await net.start({"a": {"rows": 3000}, "b": {"rows": 200, "refusal": refusal}})
+        await net.analyst.until(await net.analyst.submit("k"))
+        page = await net.sites["b"].call(lambda c: c.sites.received("b", site_api.Enquiry()))
+        assert {each.note for each in page.answers} == {reason}
+        assert [each.answer for each in page.studies] == charged

@@ -29,13 +29,13 @@ from fedeffect.site.access.policy import (
     open_policy,
     write_policy,
 )
-from fedeffect.site.access.verdict import SITS_OUT
 from fedeffect.site.copies import cohorts_folder
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import PastCohorts
 from fedeffect.site.tasks.workspaces import bytes_under
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
+from fedeffect.wire.decisions import SITS_OUT
 from tests.end_to_end.network import fedeffect
 from tests.omop import hospitals
 from tests.omop import records as cdm

@@ -37,7 +37,7 @@ from benchmarks.promises.record import (
     read_lines,
 )
 from fedeffect.dictionary.guesses import ListedGuess
-from fedeffect.site.access.verdict import SITS_OUT
+from fedeffect.wire.decisions import SITS_OUT
 
 ROWS = {"big": 7000, "mid": 2000, "small": 1000}
 TRUTH = [Counts(ROWS, {"old": {"big": 700, "mid": 200, "small": 100}})]

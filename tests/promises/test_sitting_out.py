@@ -11,9 +11,9 @@ from benchmarks.promises import budgets, estimates
 from benchmarks.promises.fleet import Fleet
 from benchmarks.promises.record import Seen
 from fedeffect.site.access.policy import Approval, open_policy, write_policy
-from fedeffect.site.access.verdict import SITS_OUT
 from fedeffect.site.home import SiteHome
 from fedeffect.wire import routes
+from fedeffect.wire.decisions import SITS_OUT
 from fedeffect.wire.dial import Dialler
 from tests.promises.scripted import recorded, until
 

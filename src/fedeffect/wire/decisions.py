@@ -62,6 +62,10 @@ UNCONFIRMED = (
 
 _REJECTION = "rejection/"
 REJECTED = "The hospital reviewed this study and declined it."
+SITS_OUT = (
+    "The site sat out to protect a patient. The cohorts or subgroups of recent studies differ there by so "
+    "few patients that this one would single somebody out."
+)
 
 
 class Decision(Wire, frozen=True, omit_defaults=True):

@@ -25,6 +25,7 @@ from fedeffect.messages.methods import METHOD
 from fedeffect.messages.request import header_of
 from fedeffect.messages.sealed import is_sealed
 from fedeffect.wire import site_api
+from fedeffect.wire.decisions import SITS_OUT
 
 PAGE = 200  # studies in one reply, by judgement
 _STAND_INS = rounds.WITHDRAWN, rounds.BAD_ENVELOPES.reason, rounds.BAD_SUMS.reason
@@ -92,14 +93,14 @@ def _just_before(study: str, submitted: bytes) -> Turn:
 
 
 def _answered(view: View, answers: list[site_api.ReceivedAnswer]) -> site_api.AnsweredStudy | None:
-    """The study of these answers, unless they served only to plan it."""
+    """The study of these answers, unless they served only to plan it. Sitting out is not charged either."""
     if not answers or (value := view.get(records.STUDIES + answers[0].study)) is None:
         return None
     submitted = records.decode_submitted(value)
     is_refused = not any(
         answer.summary and (submitted.dry_run or answer.note == "score") for answer in answers
     )
-    if is_refused and all(answer.summary for answer in answers):
+    if is_refused and all(answer.summary or answer.note == SITS_OUT for answer in answers):
         return None
     return site_api.AnsweredStudy(
         study=answers[0].study,

@@ -33,11 +33,6 @@ _SHARES = dict(zip(MULTIPLES, (0.025, 0.04, 0.06, 0.07, 0.1), strict=True))
 """With so many times the noise, a study may take this share of what a patient has left.
 journal/budget-for-small-hospitals.md has the trials."""
 
-SITS_OUT = (
-    "The site sat out to protect a patient. The cohorts or subgroups of recent studies differ there by so "
-    "few patients that this one would single somebody out."
-)
-
 # These are judgements.
 _POOLED = 2  # the budgets that all analysts have together
 _FREE = 0.4  # the budgets that are spent with no more noise

@@ -34,7 +34,7 @@ from fedeffect.site.access.budget import Aside, Budget, Check, is_charged, occas
 from fedeffect.site.access.more_noise import USUAL, MoreNoise
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.access.verdict import SITS_OUT, Verdict
+from fedeffect.site.access.verdict import Verdict
 from fedeffect.site.copies import budget_folder, cohorts_folder, drop_copies
 from fedeffect.site.database import Database
 from fedeffect.site.decisions.store import BookStore
@@ -72,7 +72,7 @@ from fedeffect.support.checked import Damaged
 from fedeffect.support.faults import is_inherent
 from fedeffect.wire import site_api
 from fedeffect.wire.api import HeldFor
-from fedeffect.wire.decisions import REJECTED
+from fedeffect.wire.decisions import REJECTED, SITS_OUT
 
 _OUTBOX_SHARE = 10  # the outbox gets a tenth of `disk_mb`, by judgement
 _ROOM_EVERY_S = 2.0
