@@ -1,11 +1,13 @@
 """Where ordinary studies expose a patient, a site asks for more noise or sits out. Else it asks a person."""
 
+from contextlib import contextmanager
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedeffect.disclosure.cost import charged, expected_cost
-from fedeffect.site.access.budget import Budget, Check
+from fedeffect.site.access.budget import Budget, Check, Undecided
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.more_noise import USUAL, MoreNoise
 from fedeffect.site.access.policy import Policy
@@ -130,3 +132,19 @@ def test_one_analysts_long_programme_gets_more_noise_in_place_of_being_stopped()
     found = verdicts(studies, few_treated(), 1)
     assert answered(studies, few_treated()) < 60
     assert {each.action for each in found} == {"answer"} and found[-1].noise != USUAL
+
+
+def test_no_study_is_stopped_for_one_that_is_still_being_judged():
+    ledger, table, campaign = Budget(Database(":memory:")), hospital(), CAMPAIGNS["with and without"][0]
+    *earlier, last, other = (replace(question(), **each) for each in campaign[: answered(campaign) + 1])
+    for count, asked in enumerate(earlier):
+        ledger.admit(str(count), "ann", asked, "table", Policy(), USUAL)
+
+    @contextmanager
+    def meanwhile():
+        with pytest.raises(Undecided):
+            ledger.admission("ann", last, Check(table, Policy()))
+        yield
+
+    ledger.admission("ann", other, Check(table, Policy(), meanwhile))
+    assert ledger.admission("ann", last, Check(table, Policy())).action == "answer"

@@ -49,6 +49,10 @@ _REFUSED = " refused"
 _AGAIN = " again "  # between an answer's key and a further occasion for opening it
 
 
+class Undecided(Exception):
+    """The study does not fit beside one that is still being judged, and may yet be refused. Try it later."""
+
+
 class Check(NamedTuple):
     """The patients and the policy by which an answer is judged. The long work is done within `aside`."""
 
@@ -65,6 +69,7 @@ class Budget:
         self._sets: dict[object, PatientSets] = {}
         self._reserved: list[Entry] = []
         """Answers that are being computed."""
+        self._checks_under_way = 0
 
     def noise_of(self, question: Question, version: str) -> MoreNoise | None:
         """That with which the question was admitted, on this version of the table or by a lost record."""
@@ -275,7 +280,7 @@ class Budget:
         set_aside = [] if is_repeat else self._database.rows(query, since)
         reserved = [each for each in self._reserved if each.key != new.key and not is_repeat]
         sets = self._sets_for(check.table)
-        with check.aside():
+        with self._under_way() as is_first, check.aside():
             began = time.thread_time()
             computing = {_fitting_key(each.asked.question) for each in (new, *reserved)}
             fitted = {_fitting_key(new.asked.question), *(row[0] for row in set_aside)}
@@ -297,7 +302,18 @@ class Budget:
             verdict = judge(new, recent, check.table, check.policy, sets, looks, noises)
             if len(sets.named) > known:
                 sets.note_work(time.thread_time() - began)
+            if verdict.action != "answer" and not is_first:
+                raise Undecided
             return verdict
+
+    @contextmanager
+    def _under_way(self) -> Iterator[bool]:
+        """Gives whether no other check had begun. Such a check always decides, so two cannot block."""
+        self._checks_under_way += 1
+        try:
+            yield self._checks_under_way == 1
+        finally:
+            self._checks_under_way -= 1
 
     def _sets_for(self, table: Table | Cohorts) -> PatientSets:
         """Compiled cohorts share theirs. Each version of a flat table has its own, and two are kept."""

@@ -30,7 +30,7 @@ from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sections import asked_of, essence
 from fedeffect.site import answers, catalogue
 from fedeffect.site.access.approvals import Approvals
-from fedeffect.site.access.budget import Aside, Budget, Check, is_charged, occasion_of
+from fedeffect.site.access.budget import Aside, Budget, Check, Undecided, is_charged, occasion_of
 from fedeffect.site.access.more_noise import USUAL, MoreNoise
 from fedeffect.site.access.permitted import Permitted
 from fedeffect.site.access.policy import Policy
@@ -244,6 +244,8 @@ class Responder:
         except Unusable as error:
             status: Literal["declined", "not_estimable"] = "declined" if error.is_denied else "not_estimable"
             return ProposedRefusal(task, pin, status, str(error), question, extract=extract)
+        except Undecided:
+            raise Abandoned from None
         except _Rejected:
             reason = REJECTED
         except _SitsOut:
