@@ -50,6 +50,12 @@ Half of the simulator's schedules had used a stand-in for etcd, so every seed no
   It now asks until its second is up. `test_an_orderly_stop_waits_for_a_keeper_that_is_still_installing_the_epoch` fails without that.
 - **A lucky mutant.** `farewell-kept-for-good` had been caught by one seed of the first 40, and was now caught by none of 300. The new scenario `stale-farewell` lines its history up, and the old one stays.
 
+## A change straight after another
+
+`network grow`, run as soon as `network shrink` had returned, was once refused with "most of those who would remain are not serving". The logs showed that both had just caught up in the shrink's epoch.
+An epoch answers reads at once, but who serves in it is known from heartbeats, which come a tenth of a second apart. So the change read the list through a majority, and then found that nobody served.
+It now waits up to two heartbeats' limits (2.2 s) before it refuses, by the same rule. A wait in `shrink`, or in the test, would have left the same gap after every other new epoch.
+
 ## The upgrade
 
 | Option | |

@@ -35,7 +35,7 @@ from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError, Network
 from fedeffect.identity.home import Home, read_key, write_file, write_toml
 from fedeffect.ledger.epoch import majority
-from fedeffect.ledger.membership import SILENCE_S, Greet
+from fedeffect.ledger.membership import BEAT_S, SILENCE_S, Greet
 from fedeffect.wire import network_api
 
 log = logging.getLogger(__name__)
@@ -43,6 +43,8 @@ log = logging.getLogger(__name__)
 LINGER_S = 5.0
 """A newcomer that is called off may still get its vote, in an epoch that was already proposed. So it counts
 as leaving for this long, which is a judgement."""
+HEARTBEATS_S = 2 * (BEAT_S + SILENCE_S)
+"""Long enough for a heartbeat that is on its way, and for the next."""
 
 _LOCAL_FAULTS = OSError, HomeError, ledger.LedgerError
 
@@ -57,6 +59,11 @@ def replacement_mark(home: Home) -> Path:
 
 def _names(network: Network) -> set[str]:
     return {replica.name for replica in (*network.coordinators, *network.leaving)}
+
+
+def _most_serve(names: Collection[str], status: ledger.ReplicaStatus) -> bool:
+    staying = {*names} & {*status.replicas}
+    return len(staying & {*status.serving}) >= majority(len(staying))
 
 
 def _key(home: Home, network: Network) -> str:
@@ -199,6 +206,7 @@ class AddressBook:
         if (network := await self.latest()).coordinators == change.coordinators:
             return network
         least = await self._least_revision()
+        await self._hear_from([replica.name for replica in change.coordinators])
         try:
             revised = network.revised(
                 change.coordinators, self._ledger.mesh.voters, change.signed_until, least
@@ -216,6 +224,12 @@ class AddressBook:
         """The era's rank. Members may hold revisions that a restore has lost, and take only a higher one."""
         return rank_of(self._ledger.era, await self._ledger.view_of(MARKS))
 
+    async def _hear_from(self, names: Collection[str]) -> None:
+        """A new epoch answers reads before heartbeats say who serves in it, and each change begins one."""
+        give_up = now() + HEARTBEATS_S
+        while not _most_serve(names, self._ledger.status()) and now() < give_up:
+            await asyncio.sleep(BEAT_S)
+
     async def _check(self, network: Network, revised: Network) -> None:
         status = self._ledger.status()
         for name, before in network.by_name.items():
@@ -223,8 +237,7 @@ class AddressBook:
                 if name in status.replicas and len(status.replicas) < 3:
                     raise HomeError(f"nobody would serve while {name} moves; grow to three first")
                 raise HomeError(f"{name} is still running at its old address; stop it first")
-        staying = revised.by_name.keys() & {*status.replicas}
-        if len(staying & {*status.serving}) < majority(len(staying)):
+        if not _most_serve(revised.by_name, status):
             raise HomeError("most of those who would remain are not serving")
         if len(revised.coordinators) > 1 and status.name in revised.by_name:
             await asyncio.to_thread(self._ledger.check_port, _peer(revised, status.name))
