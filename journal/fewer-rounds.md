@@ -67,6 +67,24 @@ The last fit is now kept until every coefficient's step is small too, and none o
 The redrawn noise also exposed an older fault. With proxies whose biases cancel, a sound site was said to lie apart in 3 draws of 12. That is now 0 of 16.
 [Several tests](changed-tests-of-0.7.0.md) had rested on one draw of the noise.
 
+The further fit redrew the noise of five more tests, which failed. On 12 to 96 draws each, none was clearly worse with it than without, so the rule stayed.
+No narrower rule parted them from the cases that need the fit, neither by the step's length nor by the bias that it removes.
+The limit of 0.2 under 200,000 rows has little evidence: the interval that was 2.4 times as wide was 1 study of 30 without it, and none of 30 with it.
+
+Four of the five [rested on their draws](changed-tests-of-0.7.0.md#tests-that-rested-on-their-draws). The fifth showed a fault in the outcome's bounds, in 1 study of 48.
+Ten patients lay just beyond the bound, and the Census counted 10.6, 4.2 and 6.6 in three bins, with noise of 2.5. Together those passed 20, so the bound went from 70 to 520, and the interval was seven times as wide.
+A bin that may be empty now ends the bins that are added, as it does in the allowance for cut values. The shares of 20,000 simulated counts with that noise were:
+
+| True counts | Widened too far | The whole tail held |
+|---|--:|--:|
+| 15, 0, 0 | 2.7 → 1.4% | 5 → 4% |
+| 30, 0, 0 | 4.4 → 2.3% | 100 → 100% |
+| 30, 15, 8 | 2.5 → 2.2% | 89 → 88% |
+| 14, 8, 4 | 0.7 → 0.5% | 35 → 31% |
+| 20, 3, 8 | 0.8 → 0.8% | **88 → 27%** |
+
+The last row is the price: a few patients beyond a gap are more often cut, and left to that allowance.
+
 ## Sending less
 
 The sparse sums go in 32 bits, which with the fewer steps took a third to a half off an OMOP study's bytes. Profile was padded for the longest answer that any table could give.

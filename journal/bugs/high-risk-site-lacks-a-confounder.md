@@ -9,4 +9,4 @@ And the models' coefficient on a blank had learned the lacking sites' own risk, 
 
 **The fix.** The foreseen bias is scaled to the site's own risk. The gap's variance includes the carried error, and the doubt about the scale. What a blank adds to the predicted risk is taken off. Then 18 of 20 cover.
 
-**Tests:** `test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for` again needs every draw to be right, and `..._mostly_stays_in` has lost its mark.
+**Tests:** `test_a_site_at_which_a_lacking_flag_confounds_far_more_is_allowed_for` again needs every draw to be right, and `..._often_stays_in` has lost its mark.

@@ -59,12 +59,15 @@ def _bins_to_hold(counts: Floats, variance: float) -> int:
     """Up to the furthest bin that likely has patients, and surely has many together with its neighbours.
 
     Intervals allow for a few who are cut near the bound, but not for far ones, so those need only be sure.
+    A bin that may be empty ends the neighbours, or noise beyond it would borrow a near bin's real patients.
     """
     least = least_sure(_NEIGHBOURS * variance, _SURE)
     sure = np.maximum(_SURE_ALONE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
-    for last in np.flatnonzero(counts > _LIKELY * math.sqrt(variance))[::-1].tolist():
+    is_likely = counts > _LIKELY * math.sqrt(variance)
+    for last in np.flatnonzero(is_likely)[::-1].tolist():
         together = np.add.accumulate(counts[last::-1][:_NEIGHBOURS])
+        is_unbroken = np.logical_and.accumulate(is_likely[last::-1][:_NEIGHBOURS])
         far = together[: max(last + 1 - _NEAR, 0)]
-        if together[-1] >= least or (far >= sure[: len(far)]).any():
+        if min(together[-1], together[is_unbroken][-1]) >= least or (far >= sure[: len(far)]).any():
             return int(last) + 1
     return 0

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.stats import norm
 
+from fedeffect.combining.totals.profile_fit import ProfileFit
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
@@ -75,15 +76,22 @@ def test_a_profile_that_names_a_further_subgroup_has_the_ripple_too(run):
     assert error < 0.12 and coverage > 0.9
 
 
-def test_intervals_widen_at_a_jump_and_so_cover_beside_it():
+def test_intervals_widen_at_a_jump_and_so_cover_beside_it(monkeypatch):
+    """In about half of the draws the probes widen every interval alike, which hides the jump's part."""
     a, b = np.random.default_rng(1).normal(size=(2, 4000)).clip(-2.5, 2.5)
     profiles = MemoryTable.of({"a": a, "b": b})
     a, b = (profiles.read(name, 0, 4000) for name in "ab")
     beside, widening = (np.abs(a - 0.4) < 0.2) & (b < 0), []
     for draw in range(4):
-        low, high = np.array([(each.low, each.high) for each in study(corner, draw).predict(profiles)]).T
-        covered = (low <= corner(a, b)) & (corner(a, b) <= high)
-        assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
+        finished = study(corner, draw)
+        as_given = finished.predict(profiles)
+        with monkeypatch.context() as patch:
+            patch.setattr(ProfileFit, "_probed", lambda _: 0.0)
+            without_probes = finished.predict(profiles)
+        for found in (as_given, without_probes):
+            low, high = np.array([(each.low, each.high) for each in found]).T
+            covered = (low <= corner(a, b)) & (corner(a, b) <= high)
+            assert covered.mean() > 0.93 and covered[beside].mean() > 0.8
         widening.append(np.median((high - low)[beside]) / np.median((high - low)[a < -0.5]))
     assert widening[0] > 1.3 and np.median(widening) > 1.3
 

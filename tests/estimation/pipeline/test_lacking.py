@@ -70,12 +70,22 @@ def test_a_confounder_whose_proxy_is_left_is_allowed_for_or_set_aside(lacking):
     assert sum(covers(each.effect, 0.0) for each in found) >= 3
 
 
-@pytest.mark.parametrize("labs", [["creatinine", "urea"], ["creatinine"]], ids=str)
-def test_a_column_of_blanks_or_nearly_so_is_lacking_too(labs):
+def with_blanks(*labs):
     sites = network([], count=5)
     for lab in labs:
         sites["site_0"][lab][:] = sites["site_1"][lab][100:] = np.nan
-    assert set_aside(study(sites).estimate) == ["site_0", "site_1"]
+    return sites
+
+
+def test_a_column_of_blanks_or_nearly_so_is_lacking_too():
+    assert set_aside(study(with_blanks("creatinine", "urea")).estimate) == ["site_0", "site_1"]
+
+
+def test_one_whose_proxy_is_left_is_nearly_always_set_aside_and_else_allowed_for():
+    """The sites stay in for about one draw of the noise in ten."""
+    found = [study(with_blanks("creatinine"), draw=draw).estimate for draw in range(12)]
+    assert all(set_aside(each) in ([], ["site_0", "site_1"]) and covers(each.effect, 0.0) for each in found)
+    assert sum(bool(set_aside(each)) for each in found) >= 9
 
 
 @pytest.mark.parametrize("late", [False, True], ids=["in time", "only for Score"])

@@ -64,7 +64,6 @@ def test_a_skewed_confounder_leaves_studies_of_many_small_sites_near_the_oracle(
     assert np.sqrt(np.mean(np.square(gaps))) < 0.45
 
 
-@known("chance can look like an effect that the basis misses, and a higher bar would miss real ones")
 def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide():
     def width(seed):
         sites, random = wards(*[4000] * 4, seed=seed), np.random.default_rng(seed)
@@ -77,7 +76,7 @@ def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide(
     widths = list(map(width, range(9)))
     limit = 2 * np.median(widths)
     assert max(widths) < limit
-    assert all(width(seed) < limit for seed in range(9, 100))  # about one draw in 30 is so wide
+    assert all(width(seed) < limit for seed in range(9, 100))
 
 
 def test_negative_controls_allow_for_a_covariate_that_is_blank_only_in_the_cohort():
