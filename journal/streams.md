@@ -33,6 +33,11 @@ Its layout was made smaller instead, to about 8 kB. Requests go in gzip, and no 
   The simulator missed it, since its links have no bandwidth; a test with real nodes did not. Now at most two replies are on their way, and a poll that crossed one is ignored.
 - **A timer is no way to find a dropped tunnel.** The first design ended a stream after 2 s of silence, and doubled that in case the link was slow. Behind a proxy that drops tunnels in silence, the site was then offline for a round.
   Now the stream ends when a ping on another connection succeeds while it is still silent.
+- **A pulse proves only the way down.** When a link narrowed, uploads filled the way up, and pulses still got through. So no site pinged, and none could be told to leave, since that goes in a reply.
+  In a failed run of the loaded test, six sites stayed for 10 to 33 s, and the two that outstayed the stall's excuse of 14 s were marked absent.
+  Now a home that has had no frame for 3 s says so in its pulse, and the site pings. Sending none would have the site cut a stream that is only slow.
+- **The gauge missed that link, so sites went back to it.** It took a reading only when a gap arrived, and at most every 0.5 s. Three of the six left within 0.7 s, so we infer that the deciding gap was never read.
+  It now reads such a gap when it is next asked. Logged readings also showed short gaps, from sites that had left earlier, outvoting the long ones. Those no longer can.
 - **We expected idle sites to cost next to nothing, and they did not.** Their beats cost about what polls had.
 
 | Three idle coordinators | Cores in all | Wakings a second, at one |

@@ -85,3 +85,16 @@ async def test_a_narrow_link_is_still_known_while_a_coordinator_is_silent(alive,
         monitor.hear(name, HealthReport(None, False, 0.0, 2e9, link_s=link_s))
     assert monitor.lagging("abc") == {"c"}
     assert (monitor.lagging(alive), monitor.narrow) == (lagging, {"c"})
+
+
+@pytest.mark.parametrize("left_earlier", ["", "uvwxyz"])
+def test_a_narrow_link_is_read_though_its_sites_all_leave_at_once(left_earlier):
+    gauge = LinkGauge(elsewhere := {*left_earlier})
+    for site in left_earlier:
+        gauge.note(site, 0.1, 1)
+    for site in "abcde":
+        gauge.note(site, 0.1, 2)
+    for site in "abcde":
+        elsewhere.add(site)
+        gauge.note(site, 10, 12)
+    assert (gauge.worst_s(13), gauge.delay_s(13)) == (10, 20)

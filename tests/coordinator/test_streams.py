@@ -131,3 +131,17 @@ def test_news_names_the_poll_that_it_rests_on(simulated):
         assert await poll(2) == (1, 1)
         await asyncio.sleep(1)
         assert await poll(3) == (1, 3)
+
+
+def test_pulses_hold_a_site_only_while_its_home_hears_it(simulated):
+    @simulated
+    async def _(net):
+        await net.start(THREE)
+        (site := net.sites["s1"]).stop()
+        pulses = []
+        end = SiteEnd(socket := await connect(site, "a"), STALL_S, lambda: pulses.append(now()))
+        await asyncio.sleep(5)
+        assert now() - end.pipe.heard_at < 0.4 and now() - pulses[-1] > 1.5
+        await socket.send_bytes(b"\x01" + bytes(PIECE_BYTES))
+        await asyncio.sleep(1)
+        assert now() - pulses[-1] < 0.4

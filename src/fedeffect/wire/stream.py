@@ -79,8 +79,9 @@ class Pipe:
                 end = start + PIECE_BYTES
                 await self._send((_MORE if end < len(content) else _LAST) + content[start:end])
 
-    async def pulse(self) -> None:
-        await self._send(b"")
+    async def pulse(self, *, is_hearing: bool = True) -> None:
+        """One from an end that hears nothing shows that the stream is open, but is no sign that it works."""
+        await self._send(b"" if is_hearing else _MORE)
 
     async def _send(self, frame: bytes) -> None:
         self.sent_at = self._clock()
@@ -95,7 +96,8 @@ class Pipe:
             except TypeError:
                 raise ConnectionError("the stream has closed") from None
             self.heard_at = self._clock()
-            self._on_frame(frame[:1] != _LAST)
+            if frame != _MORE:
+                self._on_frame(frame[:1] != _LAST)
             content += memoryview(frame)[1:]
             if frame[:1] == _LAST:
                 return bytes(content)

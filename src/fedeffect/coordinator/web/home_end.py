@@ -9,6 +9,7 @@ from typing import Protocol
 from aiohttp import web
 from msgspec import DecodeError, msgpack
 
+from fedeffect.coordinator.cluster.presence import RETURN_S
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.sites import Overtaken, SiteService
@@ -130,7 +131,10 @@ class HomeEnd:
         await self._reply(ask, response, await self._carry(fresh) if fresh else None)
 
     async def _pulse(self) -> None:
-        """A coordinator that cannot serve sends none, so its sites ask why, and move on."""
+        """A coordinator that cannot serve sends none, so its sites ask why, and move on.
+
+        Nor may pulses hold a site whose polls cannot get here, as behind others' uploads on a narrow link.
+        """
         pipe, presence = self._pipe, self._coordinator.components.presence
         while now() < pipe.heard_at + SILENCE_S:
             period_s = pulse_s(presence.beat_s)
@@ -138,7 +142,7 @@ class HomeEnd:
                 left_s = on_tick(now() + period_s, period_s) - now()
                 with suppress(Unavailable):
                     self._coordinator.network.ping()
-                    await pipe.pulse()
+                    await pipe.pulse(is_hearing=now() - pipe.heard_at < RETURN_S)
             await asyncio.sleep(min(left_s, max(self._guard.standing_s(self._call), 0.005)))
         raise TimeoutError
 
