@@ -38,6 +38,8 @@ Its layout was made smaller instead, to about 8 kB. Requests go in gzip, and no 
   Now a home that has had no frame for 3 s says so in its pulse, and the site pings. Sending none would have the site cut a stream that is only slow.
 - **The gauge missed that link, so sites went back to it.** It took a reading only when a gap arrived, and at most every 0.5 s. Three of the six left within 0.7 s, so we infer that the deciding gap was never read.
   It now reads such a gap when it is next asked. Logged readings also showed short gaps, from sites that had left earlier, outvoting the long ones. Those no longer can.
+- **That was not enough.** In the next run, sites stayed up to 22 s, since a receipt now and then got through. A short answer was no heartbeat, so they seemed offline, and the gauge dropped four of their five gaps and read 0.46 s.
+  Now every answer is a heartbeat, and the gauge times a site that returns within a minute.
 - **We expected idle sites to cost next to nothing, and they did not.** Their beats cost about what polls had.
 
 | Three idle coordinators | Cores in all | Wakings a second, at one |

@@ -98,3 +98,18 @@ def test_a_narrow_link_is_read_though_its_sites_all_leave_at_once(left_earlier):
         elsewhere.add(site)
         gauge.note(site, 10, 12)
     assert (gauge.worst_s(13), gauge.delay_s(13)) == (10, 20)
+
+
+def test_a_link_that_keeps_its_sites_past_their_excuse_is_timed_and_an_answer_is_a_heartbeat(monkeypatch):
+    monkeypatch.setattr(waiting, "now", lambda: 1.0)
+    presence = Presence(lambda: 1000, 0)
+    for site in "abcde":
+        with presence.polled(site, Poll(), 1):
+            pass
+    presence.hear("a", Poll(), 7, None)
+    for at in range(7, 20):
+        presence.take_account("own", presence.account(at), at)
+        assert presence.doing("a", "study/0", at) == "computing"
+    assert presence.doing("b", "study/0", 19) == "offline"
+    presence.merge(dict.fromkeys("abcde", (0, Workload())), 20)
+    assert presence.link.worst_s(21) == pytest.approx(19, abs=0.02)

@@ -137,6 +137,8 @@ class Presence:
         self._kept: dict[str, float] = {}
         self._awaited: dict[str, float] = {}
         """When each site's poll was answered here, oldest first, until it is next heard."""
+        self._given_up: dict[str, float] = {}
+        """The same for sites that then seemed offline. The link may have kept them that long."""
         self._accounts: dict[str, tuple[float, Account]] = {}
         self._missing: frozenset[str] = frozenset()
         self.lag_s = 0.0
@@ -173,7 +175,7 @@ class Presence:
             self._awaited[site] = waiting.now()
 
     def hear(self, site: str, poll: Poll, now: float, kept_s: float | None) -> None:
-        """`kept_s` is None if the poll is an old one, and only part of an answer has come since."""
+        """`kept_s` is None if the poll is an old one, and only an answer, or part of one, has come since."""
         tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
             tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
@@ -189,9 +191,12 @@ class Presence:
         latest, *rest = sorted([(at, workload), *others], key=lambda each: -each[0])[:MOST_MACHINES]
         self._heard[site] = latest
         self._beside[site] = [each for each in rest if latest[0] - each[0] < ABANDONED_S]
-        if latest[0] == at and site in self._awaited and workload.kept_s is not None:
-            self._gaps.note(site, gap_s := max(at - self._awaited.pop(site), 0.0), at)
-            self.link.note(site, max(gap_s - workload.kept_s, 0.0), at)
+        if latest[0] == at and workload.kept_s is not None:
+            gap_s = at - self._given_up.pop(site, -math.inf)
+            if site in self._awaited:
+                self._gaps.note(site, gap_s := max(at - self._awaited.pop(site), 0.0), at)
+            if gap_s < ABANDONED_S:
+                self.link.note(site, max(gap_s - workload.kept_s, 0.0), at)
         self._order.pop(site, None)
         self._order[site] = self.position = self.position + 1
 
@@ -230,11 +235,12 @@ class Presence:
     def account(self, now: float) -> Account:
         lag_s = max(self.own_lag_s(), self._gaps.delay_s(now), self._stalled_s(now))
         overdue = [*takewhile(lambda site: now - lag_s - self._awaited[site] >= RETURN_S, self._awaited)]
+        missing = frozenset(site for site in overdue if self._heard[site][0] <= self._awaited[site])
         for site in overdue:
             if now - self.lag_s - self._awaited[site] >= self._offline_s:
-                del self._awaited[site]  # its silence alone now tells every coordinator
+                self._given_up[site] = self._awaited.pop(site)  # its silence now tells every coordinator
         kept = {site: None for site, since in self._calls.values() if PROMPT_S < now - since < ABANDONED_S}
-        return Account(lag_s, [*kept, *self._answered_in_stall(now)], frozenset(overdue))
+        return Account(lag_s, [*kept, *self._answered_in_stall(now)], missing)
 
     def _answered_in_stall(self, now: float) -> list[str]:
         """These have three beats from their own answers, which may be after the others' excuse has ended."""

@@ -21,7 +21,7 @@ from fedeffect.wire.committee import Parcel
 from fedeffect.wire.stream import ANSWERS_AT_ONCE, Ask, Pipe, Reply, Socket, pulse_s
 
 HEARD_AGAIN_S = 0.5
-"""How often a message that is still arriving counts as a heartbeat. It is a judgement."""
+"""How often an answer, or part of a message, counts as a heartbeat. It is a judgement."""
 
 Carry = Callable[[Collection[site_api.Task]], Awaitable[dict[str, bytes]]]
 _decode_ask = msgpack.Decoder(Ask).decode
@@ -69,13 +69,14 @@ class HomeEnd:
                         self._polled.set()
                         self._sites.work_changed.wake(self._site)
                     else:
+                        self._on_frame(True)
                         await self._room.acquire()
                         tasks.create_task(self._answer(route, ask))
         except* (OSError, DecodeError, Denied):
             pass
 
-    def _on_frame(self, has_more: bool) -> None:
-        if has_more and self._poll and now() > self._heard_at + HEARD_AGAIN_S:
+    def _on_frame(self, is_no_poll: bool) -> None:
+        if is_no_poll and self._poll and now() > self._heard_at + HEARD_AGAIN_S:
             self._heard_at = now()
             self._coordinator.components.presence.hear(self._site, self._poll, now(), None)
 
