@@ -77,3 +77,5 @@ The second had streams and segments, and other changes to the rounds. It had nei
 | Unexplained | After the submissions, rounds of 36 sites still waited 2 to 20 s, with loops 50 to 75% busy, and memory rose 100 MiB a minute. No answer was computed twice | Run it again with the limit on replies. Count handshakes and `Fedeffect-Slow`: full links may be making coordinators shed sites to each other |
 
 Under the queue the loop's profile is flat: uvloop 29%, pushing work 17%, taking answers 8%, and nothing else over 7%.
+
+**Not explained.** Before those fixes, one run of the narrow link's test on a loaded machine also broke `absences_are_marked` and `coverage_is_honoured`: a result counted a site at 0 rows, and it holds 13. Nobody has traced that yet.
