@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from fedeffect.combining.totals.omitted_bias import foreseen_biases
+from fedeffect.combining.totals.judging.omitted_bias import foreseen_biases
 from fedeffect.local import inprocess
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.cohort.concept_counts import ConceptCount, ConceptCounts

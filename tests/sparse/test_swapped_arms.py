@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedeffect.combining.totals.mirrors import Mirrors
+from fedeffect.combining.totals.judging.reversed_coding import Reversals
 from fedeffect.learner.planning.sparse.vetting import contrary
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.score.traits import DIRECTIONS, traits_layout
@@ -47,7 +47,7 @@ def test_a_site_with_half_of_the_patients_is_doubted_only_if_its_arms_are_swappe
     right = 0
     for _ in range(100):
         sites = {site: traits(rng, rows, sign if site == "large" else 1) for site, rows in SIZES.items()}
-        doubts = Mirrors.of(header, sites, len(sites)).doubts
+        doubts = Reversals.of(header, sites, len(sites)).doubts
         right += {site for site in doubts if doubts[site] >= 1} == expected
     assert right >= least
 

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from fedeffect.combining.totals.agreement import Level
-from fedeffect.combining.transfer.discordance import OUTLIER, judge
+from fedeffect.combining.totals.judging.agreement import Level
+from fedeffect.combining.totals.judging.discordance import OUTLIER, discordance
 from fedeffect.combining.transfer.outliers import outlier_chances
 from fedeffect.combining.transfer.posterior import borrow
 from tests.estimation.combining.sums import outside, summed, weights_of
@@ -17,7 +17,7 @@ ODD = np.isin(np.arange(10), [0, 4])
 
 def verdict(sums):
     levels = [Level(*each, 0.0) for each in zip(sums.own, np.sqrt(sums.variance), sums.rows, strict=True)]
-    found = judge(borrow(sums), levels)
+    found = discordance(borrow(sums), levels)
     return SimpleNamespace(
         discordance=found, discordant=found.discordant, borrowing=borrow(sums, found.discordant)
     )

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedeffect.combining.totals.agreement import Agreement
-from fedeffect.combining.transfer.swaps import allowances_for_swaps
+from fedeffect.combining.totals.judging.agreement import Agreement
+from fedeffect.combining.totals.judging.likely_swaps import allowances_for_swaps
 from tests.estimation.pipeline.test_baseline_risks import swapped
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_site_apart import apart, treating

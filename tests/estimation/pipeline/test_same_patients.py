@@ -6,7 +6,7 @@ from itertools import product
 import numpy as np
 import pytest
 
-from fedeffect.combining.totals.copies import copies
+from fedeffect.combining.totals.judging.shared_patients import copies
 from tests.estimation.pipeline.wards import BINARY, known, redrawn, run, ward
 
 

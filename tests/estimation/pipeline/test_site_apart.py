@@ -5,7 +5,7 @@ import pytest
 from scipy.special import expit
 
 from fedeffect.combining.bundle import audit, write_bundle
-from fedeffect.combining.transfer.apart import lying_apart, seem_mirrored
+from fedeffect.combining.totals.judging.outlying import lying_apart, seem_mirrored
 from fedeffect.study.memory import MemoryTable
 from tests.estimation.pipeline.test_coding import refused
 from tests.estimation.pipeline.test_mirrored_sites import is_warned

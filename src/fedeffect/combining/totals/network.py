@@ -14,11 +14,14 @@ import numpy as np
 
 from fedeffect.combining.estimate.intervals import UPPER_95, spanning, within
 from fedeffect.combining.estimate.types import Interval
-from fedeffect.combining.totals.agreement import Agreement, Standing, is_impossible
 from fedeffect.combining.totals.carrying import Figure, Omitting, Scale
-from fedeffect.combining.totals.copies import inflation
 from fedeffect.combining.totals.figures import Pooled
-from fedeffect.combining.totals.lacking import Lacking, Weighed
+from fedeffect.combining.totals.judging.agreement import Agreement
+from fedeffect.combining.totals.judging.faults import is_impossible, swamping_noise
+from fedeffect.combining.totals.judging.findings import Standing
+from fedeffect.combining.totals.judging.judge import judge
+from fedeffect.combining.totals.judging.shared_patients import inflation
+from fedeffect.combining.totals.judging.unadjusted_bias import UnadjustedBias, Weighed
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.combining.totals.unlearned import unlearned_shares
@@ -33,8 +36,6 @@ from fedeffect.study.model import StudyError
 from fedeffect.study.spelling import some_of
 from fedeffect.support.caching import cached_property
 
-_NOISY = "Its policy asks for so much noise that its sums would swamp those of the other sites."
-
 
 @dataclass(frozen=True)
 class Network:
@@ -48,24 +49,23 @@ class Network:
     def of(cls, request: PooledScore, summaries: Mapping[str, Message], totals: Sequence[Total]) -> "Network":
         _require_covariates(request, summaries)
         opened = [each for each in totals if each.sums]
-        network = cls._checked(request, summaries, Agreement.of(request, summaries), opened)
-        if not (network.lacking and network.lacking.is_shown):
-            return network
-        agreement = network.agreement
-        biased = {site: agreement.gaps.reason(request.question, site) for site in network.standing("exposed")}
-        return cls._checked(request, summaries, agreement.without(biased), opened)
+        network = cls._checked(request, summaries, judge(request, summaries), opened)
+        if network.lacking and (biased := network.lacking.findings(request.question)):
+            return cls._checked(request, summaries, network.agreement.given(biased), opened)
+        return network
 
     @classmethod
     def _checked(
         cls, request: PooledScore, summaries: Mapping[str, Message], agreement: Agreement, opened: list[Total]
     ) -> "Network":
-        batches = [each for each in opened if agreement.refused.keys().isdisjoint(each.sites)]
+        excluded = agreement.verdicts.excluded
+        batches = [each for each in opened if excluded.keys().isdisjoint(each.sites)]
         network = cls(request, summaries, agreement, batches)
         headline = network._without(()).headline
-        if headline is None and (noisy := network._swamping()):
-            return cls._checked(request, summaries, agreement.without(dict.fromkeys(noisy, _NOISY)), opened)
-        if headline is None and agreement.refused:
-            reasons = some_of((f"{site}: {reason}" for site, reason in agreement.refused.items()), 2)
+        if headline is None and (noisy := swamping_noise(request.plan, batches)):
+            return cls._checked(request, summaries, agreement.given(noisy), opened)
+        if headline is None and excluded:
+            reasons = some_of((f"{site}: {reason}" for site, reason in excluded.items()), 2)
             raise StudyError(f"Too few sites can contribute. {reasons}")
         if headline is None:
             column = request.question.cluster
@@ -78,14 +78,6 @@ class Network:
                 "fault, and nothing is published. Report it with the study's file."
             )
         return network
-
-    def _swamping(self) -> list[str]:
-        """The sites of the batches that give no effect by themselves, if some other batch does."""
-        found: list[str] = []
-        for batch in self.batches:
-            if Pooled(self.plan, [batch]).means(self.plan.headline) is None:
-                found += batch.sites
-        return found if len(found) < len(self.sites) else []
 
     @property
     def plan(self) -> ScorePlan:
@@ -100,39 +92,32 @@ class Network:
         """(sites, subgroups and other outcomes)."""
         return floats([self.summaries[site].arrays["lacks"] for site in self.sites])
 
-    def standing(self, standing: Standing) -> list[str]:
-        return sorted({*self.agreement.sites(standing)} & {*self.sites})
+    def standing(self, *standings: Standing) -> list[str]:
+        """The contributing sites that have one of these."""
+        return sorted({*self.agreement.verdicts.sites(*standings)} & {*self.sites})
 
     def rows_of(self, site: str) -> int:
-        return self.agreement.gaps.rows[site]
+        return self.agreement.missing.rows[site]
 
     @cached_property
     def everyone(self) -> Reading:
         return self._allowing(())
 
     @cached_property
-    def lacking(self) -> Lacking | None:
+    def lacking(self) -> UnadjustedBias | None:
         """None unless a contributing site lacks a covariate which may have guided its treatment."""
-        if self.agreement.gaps.foreseen.keys().isdisjoint(self.sites):
+        if self.agreement.missing.foreseen.keys().isdisjoint(self.sites):
             return None
-        odd = self.standing("discordant") + self.standing("apart")
-        exposed = self._without(odd + self.standing("agreeing"))
-        return Lacking(
-            self.agreement, self._without(odd), exposed, self._without(odd + self.standing("exposed"))
+        odd = self.standing("discordant", "outlying")
+        unadjusted = self._without(odd + self.standing("agreeing"))
+        return UnadjustedBias(
+            self.agreement, self._without(odd), unadjusted, self._without(odd + self.standing("unadjusted"))
         )
 
     @cached_property
     def _cuts(self) -> list[Omitting]:
-        discordant = self.standing("discordant")
-        apart = self.standing("apart")
-        left_out = [discordant, []] if discordant else [[]]
-        if apart:
-            left_out.append(discordant + apart)
-        if len(apart) == 2:
-            left_out += [[*discordant, site] for site in apart]
-        if self.agreement.is_outranked:
-            left_out.append(discordant + self.standing("exposed"))
-        return [cut for cut in map(self._cut, left_out) if cut.reading.headline is not None]
+        cuts = map(self._cut, self.agreement.verdicts.left_out(self.sites))
+        return [cut for cut in cuts if cut.reading.headline is not None]
 
     def _cut(self, left_out: Sequence[str]) -> Omitting:
         if not left_out:
@@ -147,10 +132,10 @@ class Network:
 
     @cached_property
     def soundest(self) -> Reading:
-        """Of the sites that are neither discordant nor exposed to a bias by what they lack."""
-        if self.lacking is None or not self.standing("exposed") or self.lacking.measuring.headline is None:
+        """Of the sites that are neither discordant nor unadjusted."""
+        if self.lacking is None or not self.standing("unadjusted") or self.lacking.adjusted.headline is None:
             return self.readings[0]
-        return self.lacking.measuring
+        return self.lacking.adjusted
 
     @cached_property
     def readings_of_like_patients(self) -> list[Reading]:

@@ -12,12 +12,13 @@ from msgspec import UNSET, structs
 from fedeffect.combining.estimate.intervals import around, spanning, with_bias
 from fedeffect.combining.estimate.types import Interval, ModifierPoint, Range, Site, Transfer
 from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
-from fedeffect.combining.totals.agreement import is_impossible, own_reading
 from fedeffect.combining.totals.attrition import attrition, unassigned
 from fedeffect.combining.totals.carrying import Scale, factors_between
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
-from fedeffect.combining.totals.lacking import Weighed
+from fedeffect.combining.totals.judging.faults import is_impossible
+from fedeffect.combining.totals.judging.judge import own_reading
+from fedeffect.combining.totals.judging.unadjusted_bias import Weighed
 from fedeffect.combining.totals.network import Network, mixed, widened
 from fedeffect.combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
 from fedeffect.combining.totals.reading import Reading
@@ -48,7 +49,7 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
         rows = contributing.get(site, network.rows_of(site))
         entry = Site(site, "included", rows=rows, summary=sha256(encoded), summary_bytes=len(encoded))
         if site not in contributing:
-            reason = network.agreement.refused.get(site, UNOPENED)
+            reason = network.agreement.verdicts.excluded.get(site, UNOPENED)
             entry = structs.replace(
                 entry, status="not_estimable", reason=reason, rows=None, expected_rows=rows
             )
@@ -114,7 +115,7 @@ def _with_own_effect(network: Network, place: int, entry: Site, correction: floa
     checks = [*diagnostics(reading), coding_check(network, [entry.site])]
     if len(network.sites) > MOST_IN_FULL:
         checks = [check for check in checks if check.verdict != "pass"]
-    is_discordant = agreement.standing[entry.site] == "discordant"
+    is_discordant = agreement.verdicts.standing[entry.site] == "discordant"
     implied = (borrowing.implied[place] + expected) * scale
     return structs.replace(
         entry,
@@ -147,7 +148,9 @@ def _like_any(network: Network, quantile: float = 0.975) -> Interval:
     agreement = network.agreement
     headline = network.consensus
     reach = (headline.high - headline.low) / 2
-    agreeing = [at for at, site in enumerate(agreement.names) if agreement.standing[site] != "discordant"]
+    agreeing = [
+        at for at, site in enumerate(agreement.names) if agreement.verdicts.standing[site] != "discordant"
+    ]
     if agreement.borrowing is None or len(agreeing) < 2:
         between = float(t_quantile(quantile, 3.0)) * max(abs(headline.estimate), reach) / 2
     else:
@@ -166,7 +169,7 @@ def transfer(network: Network) -> Transfer:
     agreement = network.agreement
     sites = network.sites
     rows = floats([network.rows_of(site) for site in sites])
-    rows *= [agreement.standing[site] != "discordant" for site in sites]
+    rows *= [agreement.verdicts.standing[site] != "discordant" for site in sites]
     places = {site: at for at, site in enumerate(sites)}
     with_own = [at for at, site in enumerate(agreement.names) if site in places]
     chosen = [places[agreement.names[at]] for at in with_own]
@@ -200,7 +203,7 @@ def equal_hospitals(network: Network, entries: Sequence[Site]) -> Interval | Non
         )
 
     discordant = network.standing("discordant")
-    return reduce(spanning, map(replacing, (discordant, [], discordant + network.standing("apart"))))
+    return reduce(spanning, map(replacing, (discordant, [], discordant + network.standing("outlying"))))
 
 
 def whole_network(

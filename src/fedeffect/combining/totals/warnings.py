@@ -129,7 +129,7 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
             f"For like patients, the sites' effects differ with a standard deviation of about {spread:.2g}, "
             "which is more than the effect itself. Read each site's own effect."
         )
-    if apart := network.standing("apart"):
+    if apart := network.standing("outlying"):
         yield (
             f"{names_of(apart)} {'lies' if len(apart) == 1 else 'lie'} clearly apart from the rest of the "
             "network, for like patients. The data cannot tell a miscoding from a true difference, so every "
@@ -153,15 +153,15 @@ def _wide_spread(network: Network) -> float | None:
 
 
 def _lacking(network: Network) -> Iterator[str]:
-    gaps = network.agreement.gaps
-    if unmeasured := _described(network, gaps.unmeasured):
+    missing = network.agreement.missing
+    if unmeasured := _described(network, missing.unmeasured):
         yield (
             f"The dictionary says that nobody measures {unmeasured}. What is never measured guides no "
             "treatment, so no interval allows for its lack."
         )
     error = network.face_value.standard_error * network.face_value.scaling.scale
     for check in lacking_check(network):
-        if gaps.unseen or (check.value or 0.0) > error / 2:
+        if missing.unseen or (check.value or 0.0) > error / 2:
             yield check.sentence
 
 
@@ -169,11 +169,13 @@ def lacking_check(network: Network) -> list[Diagnostic]:
     """It never fails, since the interval allows for what it reports."""
     if network.lacking is None:
         return []
-    gaps = network.agreement.gaps
-    finding = f"There are few or no values of {_described(network, gaps.covariates)}."
-    if gaps.unseen:
+    missing = network.agreement.missing
+    finding = f"There are few or no values of {_described(network, missing.covariates)}."
+    if missing.unseen:
         listed = (
-            f"{site!r} ({', '.join(gaps.unseen[site])})" for site in network.sites if site in gaps.unseen
+            f"{site!r} ({', '.join(missing.unseen[site])})"
+            for site in network.sites
+            if site in missing.unseen
         )
         finding = f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}."
     weighed = network.lacking.of_measure(network.plan.headline)
@@ -183,7 +185,7 @@ def lacking_check(network: Network) -> list[Diagnostic]:
         f"{finding} By what the other sites show, the estimate is moved by "
         f"{weighed.correction * scale + 0.0:.2g}, and the interval allows for a bias of {allowance:.2g}."
     )
-    if not gaps.unseen:
+    if not missing.unseen:
         sentence += " If a site never measures a column, saying so in the dictionary removes that."
     return [Diagnostic("lacking_columns", allowance, "pass", sentence)]
 

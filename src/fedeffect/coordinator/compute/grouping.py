@@ -2,7 +2,7 @@
 
 from collections.abc import Hashable, Mapping
 
-from fedeffect.combining.totals.agreement import Agreement
+from fedeffect.combining.totals.judging.judge import judge
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.request import header_of
@@ -15,10 +15,10 @@ def groups_of(request: Message, summaries: Mapping[str, Message]) -> Mapping[str
     """
     header = header_of(request)
     if header.step == "score" and header.totals:
-        agreement = Agreement.of(PooledScore.read(request), summaries)
+        agreement = judge(PooledScore.read(request), summaries)
         # Contrasts and profiles leave out a site that lacks a trait. One with no effect of its own hardly
         # matters.
-        lacking = agreement.gaps.shapeless.intersection(agreement.names)
-        return {site: (group, site in lacking) for site, group in agreement.groups.items()}
+        lacking = agreement.missing.shapeless.intersection(agreement.names)
+        return {site: (group, site in lacking) for site, group in agreement.verdicts.groups.items()}
     places = {site: place for place, group in enumerate(header.groups) for site in group}
     return {site: places.get(site, len(header.groups) - 1) for site in summaries}

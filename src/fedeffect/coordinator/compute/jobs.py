@@ -18,7 +18,7 @@ from fedeffect.combining.bundle import write_bundle
 from fedeffect.combining.combine import combine
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.combining.totals import misfit
-from fedeffect.combining.totals.agreement import Agreement
+from fedeffect.combining.totals.judging.judge import forget_judgement
 from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.coordinator.compute.interface import (
     ComputeError,
@@ -143,7 +143,7 @@ def estimate(
         return combine(asked, answers, non_contributors, _read(opening) if opening else None).encode()
     finally:
         _round.cache_clear()
-        Agreement.forget()
+        forget_judgement()
 
 
 def misfits(

@@ -2,7 +2,7 @@
 
 A lab that a hospital never orders guides nobody there, but one that its extract leaves out does. So the bias
 is either nothing, or about what the shared models foresee, or now and then anything. The gap between the
-exposed sites' effect and the others' says which. journal/lacking-from-totals.md has the trials behind the
+unadjusted sites' effect and the others' says which. journal/lacking-from-totals.md has the trials behind the
 constants.
 """
 
@@ -14,18 +14,20 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedeffect.combining.totals.agreement import MOST_TIMES, Agreement
 from fedeffect.combining.totals.carrying import Figure, Scale, factors_between
 from fedeffect.combining.totals.figures import once_for_measure
-from fedeffect.combining.totals.gaps import USUAL_SHARE
-from fedeffect.combining.totals.omitted_bias import Foreseen
+from fedeffect.combining.totals.judging.agreement import Agreement
+from fedeffect.combining.totals.judging.findings import Finding
+from fedeffect.combining.totals.judging.missing_covariates import MOST_TIMES, USUAL_SHARE
+from fedeffect.combining.totals.judging.omitted_bias import Foreseen
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.transfer.apart import within_groups
+from fedeffect.combining.transfer.heterogeneity import within_groups
 from fedeffect.combining.transfer.logspace import shares
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Z_95, Floats, floats, log, total
 from fedeffect.messages.score.plan import Measure
+from fedeffect.study.model import Question
 from fedeffect.support.caching import cached_property
 
 _PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and of any
@@ -86,7 +88,7 @@ def weighed(
 
 
 class _Gap(NamedTuple):
-    """By which some sites' effect exceeds what the measuring sites imply for their patients."""
+    """By which some sites' effect exceeds what the adjusted sites imply for their patients."""
 
     size: float = 0.0
     by_mix: float = 0.0
@@ -98,13 +100,13 @@ class _Gap(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Lacking:
-    """The readings of the sites that agree: of all, of those that are exposed to a bias, and of the rest."""
+class UnadjustedBias:
+    """The readings of the sites that agree: of all, of those that lack covariates, and of the rest."""
 
     agreement: Agreement
     both: Reading
-    exposed: Reading
-    measuring: Reading
+    unadjusted: Reading
+    adjusted: Reading
 
     @cached_property
     def of_measure(self) -> Callable[[Measure], Weighed]:
@@ -113,18 +115,18 @@ class Lacking:
     def of_figure(self, figure: Figure, spread: float) -> Weighed:
         """For a figure of some outcome that has no shared model, and has this standard deviation.
 
-        The part of its gap that the exposed sites' baseline could explain is allowed for, but not corrected.
+        What the unadjusted sites' baseline could explain of its gap is allowed for, but not corrected.
         """
-        both, exposed, measuring = map(figure, (self.both, self.exposed, self.measuring))
+        both, unadjusted, adjusted = map(figure, (self.both, self.unadjusted, self.adjusted))
         most = self._foreseen.sway * USUAL_SHARE * spread
-        if exposed is None or measuring is None:
+        if unadjusted is None or adjusted is None:
             return _for(both, _Gap(), 0.0, most, self._prior)
-        variance = float(total(np.square([exposed.standard_error, measuring.standard_error])))
-        gaps = exposed.estimate - factors_between(exposed, measuring) * measuring.estimate
+        variance = float(total(np.square([unadjusted.standard_error, adjusted.standard_error])))
+        gaps = unadjusted.estimate - factors_between(unadjusted, adjusted) * adjusted.estimate
         whole, unexplained = (
             _for(
                 both,
-                _Gap(float(gap), 0.0, variance).times(self._in_network(exposed, measuring)),
+                _Gap(float(gap), 0.0, variance).times(self._in_network(unadjusted, adjusted)),
                 0.0,
                 most,
                 self._prior,
@@ -133,23 +135,26 @@ class Lacking:
         )
         return replace(whole, correction=unexplained.correction)
 
-    @cached_property
-    def is_shown(self) -> bool:
-        """Whether the exposed sites are biased by what they lack, and by enough to matter."""
+    def findings(self, question: Question) -> list[Finding]:
+        sites = sorted(_sites(self.unadjusted)) if self._is_shown() else []
+        return [Finding(site, "faulty", self.agreement.missing.reason(question, site)) for site in sites]
+
+    def _is_shown(self) -> bool:
+        """Whether the unadjusted sites are biased by what they lack, and by enough to matter."""
         main = self.both.totals.plan.headline
         both = self.both.headline
-        exposed, measuring = self._headlines
-        if not (both and exposed and measuring):
+        unadjusted, adjusted = self._headlines
+        if not (both and unadjusted and adjusted):
             return False
-        sites = _sites(self.exposed)
-        gap = self._gap(sites, exposed, measuring)
-        foreseen = self.agreement.gaps.over(sites)
+        sites = _sites(self.unadjusted)
+        gap = self._gap(sites, unadjusted, adjusted)
+        foreseen = self.agreement.missing.over(sites)
         if np.sign(gap.size) * foreseen.bias < -foreseen.most / 2:  # what they lack works the other way
             return False
         bias = min(abs(gap.size + gap.by_mix), MOST_TIMES * foreseen.most)
         # Where sites truly differ, setting sound ones aside would move the headline too.
         by_spread = self._between * self._concentration(_sites(self.both))
-        errors = _share(exposed, measuring) * bias / math.sqrt(np.square(both.standard_error) + by_spread)
+        errors = _share(unadjusted, adjusted) * bias / math.sqrt(np.square(both.standard_error) + by_spread)
         if bias < _LITTLE * main.what.spread or errors < _OFF_CENTRE:
             return False
         probability = self.of_measure(main).probability
@@ -157,25 +162,25 @@ class Lacking:
 
     @cached_property
     def _prior(self) -> Floats:
-        return self._prior_at([site for site in _sites(self.both) if site in self.agreement.gaps.foreseen])
+        return self._prior_at([site for site in _sites(self.both) if site in self.agreement.missing.foreseen])
 
     def _prior_at(self, sites: Sequence[str]) -> Floats:
         """By the share of these sites' rows for which the columns are declared to be left out."""
-        gaps = self.agreement.gaps
-        declared = sum(gaps.rows[site] for site in sites if site in gaps.left_out)
-        return _PRIOR + (_IF_LEFT_OUT - _PRIOR) * declared / max(sum(gaps.rows[site] for site in sites), 1)
+        missing = self.agreement.missing
+        declared = sum(missing.rows[site] for site in sites if site in missing.left_out)
+        return _PRIOR + (_IF_LEFT_OUT - _PRIOR) * declared / max(sum(missing.rows[site] for site in sites), 1)
 
     def at_site(self, site: str) -> Weighed:
         """For a site's own effect. Its doctors may have known what those at other sites did not."""
         agreement = self.agreement
-        if site not in agreement.gaps.foreseen:
+        if site not in agreement.missing.foreseen:
             return Weighed(np.zeros(2))
-        foreseen = agreement.gaps.foreseen[site]
+        foreseen = agreement.missing.foreseen[site]
         own = agreement.effects[site].headline
         assert own is not None
         gap = _Gap()
-        if (measuring := self._headlines[1]) and self._shared <= foreseen.most / 2:
-            gap = self._gap([site], own, measuring)
+        if (adjusted := self._headlines[1]) and self._shared <= foreseen.most / 2:
+            gap = self._gap([site], own, adjusted)
         found = _for(own, gap, foreseen.bias, foreseen.most, self._prior_at([site]))
         return replace(found, correction=float(self.corrections[agreement.places[site]]))
 
@@ -183,18 +188,18 @@ class Lacking:
     def corrections(self) -> Floats:
         """The headline's correction, shared among the sites' own effects by what is foreseen for each."""
         agreement = self.agreement
-        most = floats([agreement.gaps.foreseen.get(site, Foreseen()).most for site in agreement.names])
+        most = floats([agreement.missing.foreseen.get(site, Foreseen()).most for site in agreement.names])
         in_all = self.of_measure(self.both.totals.plan.headline).correction
         return most * (in_all / max(self._foreseen.most, 1e-100))
 
     @cached_property
     def _foreseen(self) -> Foreseen:
-        return self.agreement.gaps.over(_sites(self.both))
+        return self.agreement.missing.over(_sites(self.both))
 
     @cached_property
     def _shared(self) -> float:
-        """The most bias that the measuring sites have too."""
-        return self.agreement.gaps.over(_sites(self.measuring)).most
+        """The most bias that the adjusted sites have too."""
+        return self.agreement.missing.over(_sites(self.adjusted)).most
 
     def _of_measure(self, measure: Measure) -> Weighed:
         figure = partial(Reading.while_followed, measure=measure)
@@ -203,23 +208,23 @@ class Lacking:
         foreseen = self._foreseen
         # A subgroup may hold all of it.
         most = foreseen.most * math.sqrt(sum(measure.plan.headline.whom.rows) / sum(measure.whom.rows))
-        exposed, measuring = (
-            self._headlines if measure.is_headline else map(figure, (self.exposed, self.measuring))
+        unadjusted, adjusted = (
+            self._headlines if measure.is_headline else map(figure, (self.unadjusted, self.adjusted))
         )
         gap = _Gap()
-        if exposed and measuring:
-            gap = self._gap(_sites(self.exposed), exposed, measuring).times(
-                self._in_network(exposed, measuring)
+        if unadjusted and adjusted:
+            gap = self._gap(_sites(self.unadjusted), unadjusted, adjusted).times(
+                self._in_network(unadjusted, adjusted)
             )
         return _for(figure(self.both), gap, foreseen.bias, most, self._prior)
 
-    def _in_network(self, exposed: Contrast, measuring: Contrast) -> float:
-        """The network's bias for each unit of the gap, which misses what the measuring sites share."""
-        return _share(exposed, measuring) / max(1 - self._shared / max(self._foreseen.most, 1e-100), 0.01)
+    def _in_network(self, unadjusted: Contrast, adjusted: Contrast) -> float:
+        """The network's bias for each unit of the gap, which misses what the adjusted sites share."""
+        return _share(unadjusted, adjusted) / max(1 - self._shared / max(self._foreseen.most, 1e-100), 0.01)
 
     @cached_property
     def _headlines(self) -> list[Contrast | None]:
-        return [self._least_noisy(self.exposed), self._least_noisy(self.measuring)]
+        return [self._least_noisy(self.unadjusted), self._least_noisy(self.adjusted)]
 
     def _least_noisy(self, side: Reading) -> Contrast | None:
         """A batch has noise to suit the whole network, so a few sites' own sums can have far less."""
@@ -231,24 +236,24 @@ class Lacking:
         arms = replace(side.totals, batches=[each.totals.batches[0] for each in own]).means(main)
         return replace(batch, arms=arms) if arms and total(arms.noise) < total(batch.arms.noise) else batch
 
-    def _gap(self, sites: Sequence[str], theirs: Contrast, measuring: Contrast) -> _Gap:
-        """In the main outcome. It is as unsure as the scale on which the measuring sites' effect carries."""
+    def _gap(self, sites: Sequence[str], theirs: Contrast, adjusted: Contrast) -> _Gap:
+        """In the main outcome. It is as unsure as the scale on which the adjusted sites' effect carries."""
         agreement = self.agreement
         baselines = agreement.unbiased_baselines
         (expected, times, concentration), (usual, usual_times, usual_concentration) = (
             self._patients(sites),
-            self._measuring_patients,
+            self._adjusted_patients,
         )
         by_scale = (expected - usual)[baselines.likely]
         by_mix = float(by_scale.max() + by_scale.min()) / 2
-        carried = float((times / usual_times)[baselines.likely].max()) * measuring.standard_error
+        carried = float((times / usual_times)[baselines.likely].max()) * adjusted.standard_error
         errors = [theirs.standard_error, carried, by_mix / 10, by_scale.max() - by_mix]
         variance = float(total(np.square(errors))) + self._between * (concentration + usual_concentration)
-        return _Gap(theirs.estimate - measuring.estimate - by_mix, by_mix, variance)
+        return _Gap(theirs.estimate - adjusted.estimate - by_mix, by_mix, variance)
 
     @cached_property
-    def _measuring_patients(self) -> tuple[Floats, Floats, float]:
-        return self._patients(_sites(self.measuring))
+    def _adjusted_patients(self) -> tuple[Floats, Floats, float]:
+        return self._patients(_sites(self.adjusted))
 
     def _patients(self, sites: Sequence[str]) -> tuple[Floats, Floats, float]:
         """Their expected effect and its factor, on each scale; and the sum of their sites' squared shares."""
@@ -261,7 +266,7 @@ class Lacking:
         )
 
     def _concentration(self, sites: Sequence[str]) -> float:
-        rows = floats([self.agreement.gaps.rows[site] for site in sites])
+        rows = floats([self.agreement.missing.rows[site] for site in sites])
         return float(total(np.square(rows / total(rows))))
 
     @cached_property
@@ -269,7 +274,7 @@ class Lacking:
         """The variance of the true effects between sites on one side."""
         levels = dict(zip(self.agreement.names, self.agreement.levels, strict=True))
         sides = []
-        for reading in (self.exposed, self.measuring):
+        for reading in (self.unadjusted, self.adjusted):
             if side := [levels[site] for site in _sites(reading) if site in levels]:
                 estimates, errors, _, _ = floats(side).T
                 sides.append((estimates, 1 / (errors * errors)))
@@ -280,8 +285,8 @@ def _for(effect: Contrast | None, gap: _Gap, bias: float, most: float, prior: Fl
     return weighed(*gap, effect.standard_error, bias, most, prior) if effect else Weighed(np.zeros(2))
 
 
-def _share(exposed: Contrast, measuring: Contrast) -> float:
-    sizes = total([exposed.arms.denominators, measuring.arms.denominators])
+def _share(unadjusted: Contrast, adjusted: Contrast) -> float:
+    sizes = total([unadjusted.arms.denominators, adjusted.arms.denominators])
     return float(sizes[0] / total(sizes))
 
 

@@ -7,7 +7,6 @@ journal/discordant-sites.md has the rule's error rates, and the trials behind th
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Protocol
 
 import numpy as np
 
@@ -30,22 +29,6 @@ OUTLIER, OUTLIER_IF_APART = 0.7, 0.3
 since that fit also sees how its effect varies with the modifiers."""
 
 
-class Estimated(Protocol):
-    """A site's own effect."""
-
-    @property
-    def estimate(self) -> float: ...
-
-    @property
-    def standard_error(self) -> float: ...
-
-    @property
-    def degrees_of_freedom(self) -> float: ...
-
-    @property
-    def allowance(self) -> float: ...
-
-
 @dataclass(frozen=True)
 class Discordance:
     unlike: Flags
@@ -65,11 +48,12 @@ class Discordance:
         return self.unlike & (self.are_few and not self.has_majority)
 
 
-def judge(borrowing: Borrowing, effects: Sequence[Estimated]) -> Discordance:
-    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN."""
-    own, error, degrees, allowance = np.array(
-        [(e.estimate, e.standard_error, e.degrees_of_freedom, e.allowance) for e in effects]
-    ).T
+def discordance(borrowing: Borrowing, levels: Sequence[Sequence[float]]) -> Discordance:
+    """Finds the sites whose gaps exceed the spread between sites, chance, the bias allowance and MARGIN.
+
+    `levels` has each site's `Level`.
+    """
+    own, error, degrees, allowance = np.array(levels).T
     evidence, gap = borrowing.evidence, np.abs(own - borrowing.implied)
     unit, apart = evidence.scaling.unit, np.abs(borrowing.effect - borrowing.implied)
     beyond_chance = gap > t_quantile(1 - FALSE_ALARM / (2 * evidence.sites), degrees) * error

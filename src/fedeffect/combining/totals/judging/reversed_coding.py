@@ -13,9 +13,10 @@ from typing import Literal
 
 import numpy as np
 
-from fedeffect.combining.transfer.apart import between_sites, median_of_others
-from fedeffect.combining.transfer.discordance import FALSE_ALARM, FEWEST_TO_OVERRULE
+from fedeffect.combining.totals.judging.discordance import FALSE_ALARM, FEWEST_TO_OVERRULE
+from fedeffect.combining.totals.judging.findings import Finding
 from fedeffect.combining.transfer.evidence import Flags
+from fedeffect.combining.transfer.heterogeneity import between_sites, median_of_others
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.cohort.conventions import REVERSED, site_mark
@@ -46,9 +47,9 @@ _UNRELATED = "is unrelated here to the covariates that predict it at other sites
 
 
 @dataclass(frozen=True)
-class Mirrors:
-    refused: dict[str, str]
-    """The sites that the others outvote, each with the reason."""
+class Reversals:
+    findings: list[Finding]
+    """The sites that the others show to be faulty."""
     doubts: dict[str, float]
     """The log odds that each site's traits give of its being mirrored, over those that make it sure."""
     by_policy: dict[str, float]
@@ -63,10 +64,10 @@ class Mirrors:
         sites: int,
         sides: Mapping[str, Side] = _NO_SIDES,
         in_cluster: float = 0.0,
-    ) -> "Mirrors":
+    ) -> "Reversals":
         """`sites` counts also those that are too small to have traits. `sides` has those whose effect is
         clearly on the side of the others', or against it. `in_cluster` counts a cluster's patients."""
-        found = cls({}, dict.fromkeys(traits, 0.0), {})
+        found = cls([], dict.fromkeys(traits, 0.0), {})
         if len(traits) < 2:
             return found
         vote = _Vote(list(traits.values()), in_cluster, are_few=sites < FEWEST_TO_OVERRULE)
@@ -82,12 +83,13 @@ class Mirrors:
                 found.doubts[site] = max(found.doubts[site], float(odds[at] / vote.sure_odds))
                 if label == TREATMENT:
                     found.by_policy[site] = float(vote.patterns[label].against_sound[at])
-                finding = vote.finding(at, label, sides.get(site))
-                if finding and header.question.intake.is_mapped:
-                    found.refused[site] = (
-                        f"Column {column!r} {finding}. Check the site's extract and mapping. If its patients "
+                fault = vote.fault(at, label, sides.get(site))
+                if fault and header.question.intake.is_mapped:
+                    reason = (
+                        f"Column {column!r} {fault}. Check the site's extract and mapping. If its patients "
                         f"truly differ, {add(site_line(column, site))}."
                     )
+                    found.findings.append(Finding(site, "faulty", reason))
         return found
 
 
@@ -199,7 +201,7 @@ class _Vote:
         pattern = _Pattern(rates - 0.5, errors, np.ones(rates.shape, bool), _MIRRORED_SHARE[TREATMENT])
         return pattern.log_odds * (self.patterns[OUTCOME].followed < _STRONG_CORRELATION)
 
-    def finding(self, site: int, label: int, side: Side | None) -> str | None:
+    def fault(self, site: int, label: int, side: Side | None) -> str | None:
         """What the others show of a site's label, if they outvote it.
 
         Swapped arms look like a contrary policy. The effect tells the two apart, and where sites are many
@@ -212,13 +214,13 @@ class _Vote:
         if label == TREATMENT and side is None and self._are_few:
             pattern = pattern.among_policies
         if pattern.log_odds[site] > self.sure_odds and (self._are_few or label == OUTCOME):
-            finding = REVERSED
+            fault = REVERSED
         elif label == OUTCOME and self._are_few and pattern.is_unrelated(site) and self._is_lopsided(site):
-            finding = _UNRELATED
+            fault = _UNRELATED
         else:
             return None
         is_dominant = 11 * self._patients[site] >= 10 * total(self._patients)
-        return finding if (side == "against" or pattern.witnesses(site) >= 2) and not is_dominant else None
+        return fault if (side == "against" or pattern.witnesses(site) >= 2) and not is_dominant else None
 
     def _is_lopsided(self, site: int) -> bool:
         """Where the covariates sway neither label, the patients may be of another kind. And a rarer outcome

@@ -13,8 +13,8 @@ import numpy as np
 from fedeffect.combining.totals.carrying import LEAST, Scale, factors, is_amount, origin, possible
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.transfer.apart import between_sites
 from fedeffect.combining.transfer.evidence import Flags, median, weighted_median
+from fedeffect.combining.transfer.heterogeneity import between_sites
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.messages.score.traits import patients_read

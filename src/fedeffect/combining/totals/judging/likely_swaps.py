@@ -5,7 +5,7 @@ journal/likely-swaps.md has the trials behind the constants, and the cost in sou
 
 import numpy as np
 
-from fedeffect.combining.transfer.apart import between_sites, of_others
+from fedeffect.combining.transfer.heterogeneity import between_sites, of_others
 from fedeffect.combining.transfer.logspace import shares
 from fedeffect.exact.maths import Floats, floats, log
 

@@ -8,9 +8,10 @@ from itertools import compress
 import numpy as np
 
 from fedeffect.combining.totals.carrying import Scale, baseline, factors
-from fedeffect.combining.totals.omitted_bias import Foreseen, foreseen_biases, unfitted
+from fedeffect.combining.totals.judging.findings import Finding
+from fedeffect.combining.totals.judging.omitted_bias import Foreseen, foreseen_biases, unfitted
+from fedeffect.combining.totals.judging.unseen_history import Divides, unseen_history
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.combining.totals.unseen_history import Divides, unseen_history
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, floats, log, total
@@ -23,6 +24,9 @@ from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas
 from fedeffect.study.spelling import some_of
 
+MOST_TIMES = 4.0
+"""What a site lacks can explain up to so many times the bias that the models foresee, since they know only
+the other sites' patients."""
 _UNSEEN_SWAY, USUAL_SHARE = 0.5, 0.3
 """Where no model tells: the log odds of treatment that the missing covariates explain, and the share of an
 outcome's standard deviation. Both are judgements."""
@@ -36,7 +40,7 @@ _LEAST_ARM_ROWS = 60  # that a batch must expect, or it may stay under the floor
 
 
 @dataclass(frozen=True)
-class Gaps:
+class MissingCovariates:
     covariates: dict[str, Gap]
     """Those that each site lacks, if any, and that may have guided its treatment."""
     unmeasured: dict[str, Gap]
@@ -60,7 +64,7 @@ class Gaps:
         summaries: Mapping[str, Message],
         own: Mapping[str, Contrast],
         divides: Divides,
-    ) -> "Gaps":
+    ) -> "MissingCovariates":
         """`own` has the effect of each site that gives one."""
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
@@ -130,8 +134,8 @@ class Gaps:
             f"column at this site. If nobody there knows it, {lines}."
         )
 
-    def exposed(self, sites: Collection[str], smaller_arm: float) -> list[str]:
-        """Those that may be the most biased: above the cut that best separates them from the rest."""
+    def findings(self, sites: Collection[str], smaller_arm: float) -> list[Finding]:
+        """The sites that may be the most biased: above the cut that best separates them from the rest."""
         most = {site: self.foreseen[site].most if site in self.foreseen else 0.0 for site in sites}
         ranked = sorted(sites, key=lambda site: (-most[site], site))
         values = floats([most[site] for site in ranked])
@@ -144,7 +148,8 @@ class Gaps:
         is_allowed = (np.diff(values) < 0) & (np.minimum(above, below) * smaller_arm >= _LEAST_ARM_ROWS)
         if not is_allowed.any():
             return []
-        return ranked[: int(np.argmax(is_allowed * excess * excess / (above * below))) + 1]
+        cut = int(np.argmax(is_allowed * excess * excess / (above * below))) + 1
+        return [Finding(site, "lacks covariates") for site in ranked[:cut]]
 
 
 def _with_partial_gaps(sites: Sequence[str], filled: Floats, divides: Divides) -> list[Gap]:
