@@ -1,5 +1,6 @@
 """The Python client, and the console in a browser, against a running network."""
 
+import doctest
 import urllib.error
 import urllib.request
 
@@ -7,6 +8,7 @@ import pandas as pd
 import pytest
 
 from fedeffect.client import Client, NotPublished, Rejected, StudyFailed, as_frame
+from fedeffect.client.series import SeriesCalls
 from tests.console.browser import browser, console
 from tests.end_to_end import hospitals
 from tests.end_to_end.hospitals import STUDY
@@ -40,6 +42,18 @@ async def test_the_client_works_inside_a_running_event_loop_as_in_a_notebook(net
             client.wait(pending, timeout_s=0.1)
         client.cancel(pending)
         assert client.wait(pending).state == "cancelled"
+
+
+def test_the_examples_in_the_clients_docstrings_run_in_order(network, study, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "series.toml").write_text(f'variants.older.restrict = "age >= 60"\n{study.read_text()}')
+    documented = [*vars(Client).values(), SeriesCalls]
+    examples = [each for it in documented for each in doctest.DocTestParser().get_examples(it.__doc__ or "")]
+    with Client(network.home) as client:
+        names = {"client": client, "as_frame": as_frame, "pd": pd}
+        for example in examples:
+            exec(example.source, names)
+    assert names["effects"]["estimate"].notna().all() and len(names["comparison"]) == 2
 
 
 def test_the_console_leads_from_the_queue_to_a_result_and_only_with_its_secret(network, study):

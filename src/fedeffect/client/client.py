@@ -47,10 +47,17 @@ class StudyFailed(Exception):
 
 
 class Client:
-    """A connection to a network, with the credentials in `home`.
+    """A connection to a network. Use it in a `with` block, or call `disconnect` when you have finished.
 
-    A call raises `Rejected` if the network says no, and `Unreachable` if no majority of coordinators
-    has answered after `patience_s`.
+    Where a call takes a `study` that was already submitted, give its id, its `Result` or its status.
+
+    Args:
+        home: The folder with your credentials, as `fedeffect enrol` or `fedeffect up` made it.
+        patience_s: How long a call keeps trying to reach a majority of coordinators.
+
+    Raises:
+        Rejected: From any call, if the network says no: to an unknown column or id, for example.
+        Unreachable: From any call, once `patience_s` has passed.
     """
 
     def __init__(self, home: File, *, patience_s: float = 10.0) -> None:
@@ -68,18 +75,49 @@ class Client:
         self.disconnect()
 
     def disconnect(self) -> None:
+        """Close the connections. Studies that are running go on."""
         self._connection.close()
 
     def run(self, study: StudyLike, *, key: str | None = None, progress: bool = True) -> Result:
-        """Submit a study and wait for its estimate. Raises `StudyFailed` if it ends without one."""
+        """Submit a study and wait for its estimate.
+
+        Args:
+            study: A study file's path, or a dictionary with the same keys.
+            key: As for `submit`.
+            progress: Whether to show progress bars on standard error.
+
+        Raises:
+            StudyError: If the study is wrong in itself. The message names the key.
+            StudyFailed: If it ends without an estimate.
+
+        Example:
+            >>> result = client.run("study.toml")
+            >>> effect = result.estimate.effect  # with .estimate, .low and .high
+            >>> warnings = result.estimate.warnings  # read these before quoting it
+        """
         return _published(self.wait(self.submit(study, key=key), progress=progress))
 
     def dry_run(self, study: StudyLike, *, progress: bool = True) -> Result:
-        """Check a study and count each site's cohort, without fitting anything. See `result.frame.counts`."""
+        """Check a study and count each site's cohort, without fitting anything. The arguments are `run`'s.
+
+        Example:
+            >>> counted = client.dry_run("study.toml")
+            >>> by_site, in_all = counted.frame.counts(), counted.totals
+        """
         return _published(self.wait(self.submit(study, dry_run=True), progress=progress))
 
     def submit(self, study: StudyLike, *, key: str | None = None, dry_run: bool = False) -> Result:
-        """Queue a study. The same `key` never queues it twice."""
+        """Queue a study, and return at once with a result that is usually still pending.
+
+        Args:
+            study: A study file's path, or a dictionary with the same keys.
+            key: Any name that you choose. Submitting with it again returns the first study, and queues none.
+            dry_run: Whether only to count the cohort.
+
+        Example:
+            >>> queued = client.submit("study.toml", key="first-look")
+            >>> result = client.wait(queued)
+        """
         from fedeffect.study.parse import parse_study, read_study
 
         if isinstance(study, str | PathLike):
@@ -95,7 +133,11 @@ class Client:
         return self.show(status) if status.state == "published" else Result(msgspec.json.encode(status))
 
     def show(self, study: Named, *, version: int | None = None) -> Result:
-        """The latest acknowledged estimate, or an explicit pending state."""
+        """The study as it stands now: its latest acknowledged estimate, or an explicit pending state.
+
+        Args:
+            version: An earlier version to show, counting from 1. A site that answers late adds a version.
+        """
         return self._show(study, {"version": version})
 
     def wait(
@@ -106,10 +148,15 @@ class Client:
         timeout_s: float = math.inf,
         progress: bool | Watcher = True,
     ) -> Result:
-        """Wait until a study is no longer pending, or has a version later than `after` or is closed.
+        """Wait until a study is no longer pending. One that failed or was cancelled raises nothing.
 
-        `progress` may be a function, which gets the status a few times a second. A `TimeoutError`
-        leaves the study running.
+        Args:
+            after: A version. The wait then goes on until there is a later one, or the study is closed.
+            timeout_s: The longest wait.
+            progress: Whether to show progress bars, or a function that gets the status a few times a second.
+
+        Raises:
+            TimeoutError: After `timeout_s`. The study goes on running.
         """
         if progress is True:
             from fedeffect.client.progress import Steps
@@ -140,7 +187,15 @@ class Client:
     def studies(
         self, *, owner: str | None = None, state: api.State | None = None
     ) -> Iterator[study_api.Status]:
-        """Every study, newest first. Pages are fetched as they are needed."""
+        """The status of every study, newest first. Pages are fetched as they are needed.
+
+        Args:
+            owner: Only this analyst's.
+            state: Only those that are "pending", "published", "failed" or "cancelled".
+
+        Example:
+            >>> titles = [status.title for status in client.studies(state="published")]
+        """
         query: dict[str, str | int | None] = {"owner": owner, "state": state, "limit": 100}
         while True:
             listing = self.call(routes.LIST, query=query)
@@ -158,23 +213,36 @@ class Client:
         return self.call(routes.CLOSE, study=_id(study))
 
     def columns(self) -> tuple[network_api.OfferedColumn, ...]:
+        """The columns that sites offer, with their kinds and the sites that lack them.
+
+        Example:
+            >>> offered = as_frame(client.columns())
+        """
         return self.call(routes.COLUMNS).columns
 
     def concepts(self, words: str = "") -> tuple[network_api.Concept, ...]:
-        """The commonest OMOP concepts whose id, name and domain hold all these words."""
+        """The commonest OMOP concepts whose id, name and domain hold all these `words`."""
         return self.call(routes.CONCEPTS, query={"search": words}).concepts
 
     def sites(self) -> tuple[network_api.SiteHealth, ...]:
+        """Each site's state, pace and backlog."""
         return self.call(routes.SITES).sites
 
     def health(self) -> network_api.Health:
+        """The coordinators' health, as one that has just reached a majority sees it."""
         return self.call(routes.COORDINATORS)
 
     def definition(self, study: Named) -> Study:
+        """The study as it was submitted."""
         return msgspec.convert(self.call(routes.DEFINITION, study=_id(study)), Study)
 
     def export(self, study: Named, out: File, *, version: int | None = None) -> None:
-        """Write a bundle for `fedeffect audit`. For the study's owner and auditors only, and logged."""
+        """Write a bundle for `fedeffect audit`. For the study's owner and auditors only, and logged.
+
+        Args:
+            out: The file to write.
+            version: By default, a `Result` stands for its own version, and an id for the latest.
+        """
         query = {"version": _version(study, version)}
         self._connection.run(
             self._connection.dialler.download(routes.BUNDLE, Path(out).expanduser(), query, study=_id(study))
@@ -183,7 +251,13 @@ class Client:
     def report(
         self, study: Named, out: File, *, version: int | None = None, hide_names: bool = False
     ) -> None:
-        """Write the result page as one self-contained HTML file."""
+        """Write the result page as one self-contained HTML file.
+
+        Args:
+            out: The file to write.
+            version: As for `export`.
+            hide_names: Whether to call the hospitals Site 1, Site 2 and so on, in order of size.
+        """
         from fedeffect.client.hiding import by_size, first_estimates
         from fedeffect.console.pages import report_page
 
@@ -199,9 +273,19 @@ class Client:
     def predict(
         self, study: Named, profiles: "DataFrame", *, site: str | None = None, version: int | None = None
     ) -> "DataFrame":
-        """`profiles`, a row of modifiers for each patient, with the effect for each beside it.
+        """The effect for given patients. It is computed here from the bundle, so the profiles go nowhere.
 
-        It is computed here from the study's bundle, so the profiles never leave this machine.
+        Args:
+            profiles: A row for each patient, with a column for each of the study's modifiers.
+            site: The hospital whose effect is wanted. By default, it is the network's.
+            version: As for `export`.
+
+        Returns:
+            The profiles, with the columns `estimate`, `low` and `high` added. Those are blank, with a
+            warning that says why, for a profile that is unlike any patient in the study.
+
+        Example:
+            >>> effects = client.predict(result, pd.DataFrame({"age": [50, 65, 80]}))
         """
         from fedeffect.client.frames import with_effects
         from fedeffect.combining.bundle import read_bundle
@@ -213,7 +297,7 @@ class Client:
     def call(
         self, route: routes.Route, body: Body = None, query: Query | None = None, **parts: str | int
     ) -> Any:
-        """Any call in `fedeffect.wire.api`."""
+        """Any call in `fedeffect.wire.routes`, with the `parts` of its path by name."""
         return self._connection.run(self._connection.dialler.call(route, body, query or {}, **parts))
 
     def _show(self, study: Named, query: Query) -> Result:

@@ -127,6 +127,7 @@ class Frames:
         )
 
     def balance(self) -> pd.DataFrame:
+        """Each covariate's standardised difference between the arms, before weighting and after."""
         return _frame(self._result.estimate.balance, Balance.__struct_fields__).set_index("covariate")
 
     def attrition(self) -> pd.DataFrame:

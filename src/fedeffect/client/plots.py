@@ -33,6 +33,7 @@ class Plots:
         return ax
 
     def subgroups(self, ax: Axes | None = None) -> Axes:
+        """A forest plot of the subgroups' effects."""
         return _forest(effects.subgroups(self._paper), ax)
 
     def modifier(self, name: str, ax: Axes | None = None) -> Axes:
@@ -47,12 +48,15 @@ class Plots:
         return _chart(effects.curves(self._paper), ax, "follow-up times")
 
     def balance(self, ax: Axes | None = None, *, most: int = 30) -> Axes:
+        """Standardised differences before weighting and after, for the `most` least balanced covariates."""
         return _forest(patients.balance(self._paper, most), ax)
 
     def overlap(self, ax: Axes | None = None) -> Axes:
+        """Each arm's distribution of preference scores."""
         return _chart(patients.preference(self._paper), ax, "propensity scores")
 
     def calibration(self, ax: Axes | None = None) -> Axes:
+        """The negative controls' ratios, each of which should be 1."""
         return _chart(checks.calibration(self._paper), ax, "negative controls' ratios")
 
     def transfer(self, ax: Axes | None = None) -> Axes:

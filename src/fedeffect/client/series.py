@@ -120,7 +120,14 @@ class SeriesResult:
 
 
 class SeriesCalls:
-    """A client's calls for a series. Each takes its id, or a `SeriesResult`."""
+    """A client's calls for a series or a screen. Their arguments are those of the `Client`'s own.
+
+    A new series is a file's path or a dictionary. One that was submitted is its id or its `SeriesResult`.
+
+    Example:
+        >>> series = client.series.run("series.toml")
+        >>> comparison, main = series.frame(), series["main"].estimate
+    """
 
     def __init__(self, client: "Client", connection: Connection) -> None:
         self._client = client
@@ -131,6 +138,7 @@ class SeriesCalls:
         return self.wait(self.submit(series, key=key), progress=progress)
 
     def dry_run(self, series: SeriesLike, *, progress: bool = True) -> SeriesResult:
+        """Count each study's cohort, without fitting anything."""
         return self.wait(self.submit(series, dry_run=True), progress=progress)
 
     def submit(self, series: SeriesLike, *, key: str | None = None, dry_run: bool = False) -> SeriesResult:
@@ -146,6 +154,7 @@ class SeriesCalls:
         return self._with_results(self._client.call(routes.SUBMIT_SERIES, submission))
 
     def show(self, series: str | SeriesResult) -> SeriesResult:
+        """The series as it stands now."""
         return self._with_results(self._status(series))
 
     def wait(
