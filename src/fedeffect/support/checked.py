@@ -50,7 +50,7 @@ class Checksums:
     @classmethod
     def of(cls, path: Path) -> "Checksums":
         """Computes them from a file that does not carry its own."""
-        with _opened(path) as file:
+        with opened(path) as file:
             return cls.of_pieces(iter(partial(os.read, file, _PIECE_BYTES), b""))
 
     @classmethod
@@ -68,7 +68,7 @@ class Checksums:
     @classmethod
     def stored_in(cls, path: Path) -> "Checksums":
         """Reads those that `write` put at the end of a file."""
-        with _opened(path) as file:
+        with opened(path) as file:
             end = os.fstat(file).st_size - _SUM_BYTES - _SIZE_BYTES
             footer = os.pread(file, _SIZE_BYTES + _SUM_BYTES, max(end, 0))
             size = int.from_bytes(footer[:_SIZE_BYTES], "little")
@@ -79,11 +79,8 @@ class Checksums:
                     return found
         raise Damaged(path)
 
-    def read(self, path: Path, offset: int, length: int, into: Bytes | None = None, base: int = 0) -> Bytes:
-        """Reads and verifies a range of the file. Whole blocks go `into` an array with no copy.
-
-        If the checksums cover only a stretch of the file, `base` is where that begins.
-        """
+    def read(self, path: Path, offset: int, length: int, into: Bytes | None = None) -> Bytes:
+        """Reads and verifies a range of the file. Whole blocks go `into` an array with no copy."""
         if length <= 0:
             return np.empty(0, np.uint8)
         first, last = offset // BLOCK_BYTES, -(-(offset + length) // BLOCK_BYTES)
@@ -92,8 +89,8 @@ class Checksums:
             raise ValueError(f"{path} has only {self.size} bytes")
         size = min(last * BLOCK_BYTES, self.size) - start
         blocks = into if into is not None and size == length else np.empty(size, np.uint8)
-        with _opened(path) as file:
-            is_whole = os.preadv(file, [blocks.data], base + start) == len(blocks)
+        with opened(path) as file:
+            is_whole = os.preadv(file, [blocks.data], start) == len(blocks)
         if not is_whole or _sums(blocks.data) != self.blocks[first * _SUM_BYTES : last * _SUM_BYTES]:
             raise Damaged(path)
         wanted = blocks[offset - start : offset - start + length]
@@ -159,7 +156,8 @@ def _sums(data: memoryview) -> bytes:
 
 
 @contextmanager
-def _opened(path: Path) -> Iterator[int]:
+def opened(path: Path) -> Iterator[int]:
+    """For reading. A file that is lost or unreadable is `Damaged`."""
     try:
         file = os.open(path, os.O_RDONLY)
         try:

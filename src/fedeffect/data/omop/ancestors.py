@@ -7,20 +7,21 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedeffect.data.omop.arrays import Whole, pieces_of, take_ranges
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import WINDOW_BITS, Entries, with_ancestors
 from fedeffect.data.omop.store import Store
 from fedeffect.exact.sparse import SparseFlags
-from fedeffect.support import checked, checkpoints
+from fedeffect.support import checked
 
-_BATCH_RECORDS = 1 << 17  # so that they stay in cache with their ancestors
+_BATCH_RECORDS = 1 << 18  # that one thread takes at a time
 _RECORD_BYTES = 48  # of the engine's memory, for each record that is held. The rest go to disk in sorted runs
 _RUN_ROWS = 1 << 12  # that are read from each run at a time
 
 
-class _Run(NamedTuple):
+class Run(NamedTuple):
     """Entries, in stretches that each belong to one row."""
 
     rows: Whole
@@ -28,15 +29,35 @@ class _Run(NamedTuple):
     entries: Entries
 
 
-_NOTHING = _Run(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.uint32))
+_NOTHING = Run(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.uint32))
 
 
-def _in_order(runs: Sequence[_Run]) -> _Run:
-    rows, lengths, entries = map(np.concatenate, zip(*runs, strict=True))
+def in_order(runs: Sequence[Run]) -> Run:
+    rows, lengths, entries = map(np.concatenate, zip(_NOTHING, *runs, strict=True))
     order = np.argsort(rows)
-    return _Run(
+    return Run(
         rows[order], lengths[order], take_ranges(entries, (lengths.cumsum() - lengths)[order], lengths[order])
     )
+
+
+def by_row(run: Run, rows: range) -> Iterator[tuple[Whole, Entries]]:
+    """A run that is `in_order`, in pieces, as `with_ancestors` takes them."""
+    starts = np.append(0, run.lengths.cumsum())[np.searchsorted(run.rows, np.arange(rows.start, rows.stop + 1))]
+    for piece in pieces_of(starts, _BATCH_RECORDS):
+        own = starts[piece.start : piece.stop + 1]
+        yield own - own[0], run.entries[own[0] : own[-1]]
+
+
+def ancestry_of(store: Store, is_held: NDArray[np.bool_], left_out: Whole) -> tuple[Whole, SparseFlags]:
+    """The concepts that the held ones stand for, and the places among those for each of the store's."""
+    [concepts], (descendants, ancestors) = map(store.arrays, ("concepts", "ancestry"))
+    is_kept = is_held[descendants] & ~np.isin(concepts, left_out)[ancestors]
+    descendants, ancestors = descendants[is_kept], ancestors[is_kept]
+    is_listed = np.zeros(len(concepts), bool)
+    is_listed[ancestors] = True
+    firsts = np.searchsorted(descendants, np.arange(len(concepts) + 1))
+    places = (is_listed.cumsum(dtype=np.int32) - 1)[ancestors]
+    return concepts[is_listed], SparseFlags(firsts, places, len(concepts))
 
 
 class Histories:
@@ -45,14 +66,17 @@ class Histories:
     def __init__(self, engine: Engine, store: Store, rows: int) -> None:
         self._engine, self._store, self._rows = engine, store, rows
         self._is_held = np.zeros(store.arrays("concepts").size, bool)
-        self._waiting, self._count = [_NOTHING], 0
-        self._spilt: list[Iterator[_Run]] = []
+        self._waiting, self._count = list[Run](), 0
+        self._spilt: list[Iterator[Run]] = []
 
-    def add(self, rows: Whole, lengths: Whole, entries: Entries) -> None:
-        """So many entries for each row. Their places are among the store's `concepts`."""
-        self._is_held[(entries >> WINDOW_BITS).astype(np.intp)] = True
-        self._waiting.append(_Run(rows[lengths > 0], lengths[lengths > 0], entries))
-        self._count += len(entries)
+    def noted(self, rows: Whole, lengths: Whole, entries: Entries) -> Run:
+        """So many entries for each row, whose places are among the store's `concepts`. Safe for any thread."""
+        self._is_held.put(entries >> WINDOW_BITS, True)
+        return Run(rows[lengths > 0], lengths[lengths > 0], entries.copy())
+
+    def add(self, noted: Run) -> None:
+        self._waiting.append(noted)
+        self._count += len(noted.entries)
         if self._count * _RECORD_BYTES > self._engine.memory_bytes:
             path, (rows, lengths, entries) = (
                 self._engine.folder() / f"history-{len(self._spilt)}",
@@ -65,49 +89,30 @@ class Histories:
                 self._parts(rows, lengths, lambda at, stop: read(4 * at, 4 * (stop - at)).view(np.uint32))
             )
 
-    def _taken(self) -> _Run:
-        waiting, self._waiting, self._count = self._waiting, [_NOTHING], 0
-        return _in_order(waiting)
+    def _taken(self) -> Run:
+        waiting, self._waiting, self._count = self._waiting, [], 0
+        return in_order(waiting)
 
-    def _parts(self, rows: Whole, lengths: Whole, read: Callable[[int, int], Entries]) -> Iterator[_Run]:
+    def _parts(self, rows: Whole, lengths: Whole, read: Callable[[int, int], Entries]) -> Iterator[Run]:
         starts = np.append(0, lengths.cumsum())
         for at, stop in pairwise(np.searchsorted(rows, range(0, self._rows + _RUN_ROWS, _RUN_ROWS))):
-            yield _Run(rows[at:stop], lengths[at:stop], read(starts[at], starts[stop]))
+            yield Run(rows[at:stop], lengths[at:stop], read(starts[at], starts[stop]))
 
-    def spread(self, left_out: Whole) -> tuple[Whole, Iterator[tuple[Whole, Entries]]]:
-        """The concepts that any row has. Then for each run of rows, how many entries each has, and those.
-
-        No concept that is `left_out` counts as an ancestor.
-        """
-        [concepts], (descendants, ancestors) = map(self._store.arrays, ("concepts", "ancestry"))
-        is_kept = self._is_held[descendants] & ~np.isin(concepts, left_out)[ancestors]
-        descendants, ancestors = descendants[is_kept], ancestors[is_kept]
-        is_listed = np.zeros(len(concepts), bool)
-        is_listed[ancestors] = True
-        firsts = np.searchsorted(descendants, np.arange(len(concepts) + 1))
-        places = (is_listed.cumsum(dtype=np.int32) - 1)[ancestors]
-        return concepts[is_listed], self._batches(SparseFlags(firsts, places, len(concepts)))
-
-    def _batches(self, ancestry: SparseFlags) -> Iterator[tuple[Whole, Entries]]:
+    def _pieces(self) -> Iterator[tuple[Whole, Entries]]:
+        """Where each row's entries start, and the entries, for some rows at a time."""
         last = self._taken()
         held = self._parts(last.rows, last.lengths, lambda at, stop: last.entries[at:stop])
         for first, *runs in zip(range(0, self._rows, _RUN_ROWS), held, *self._spilt, strict=True):
-            rows, lengths, entries = _in_order(runs) if self._spilt else runs[0]
-            edges = np.searchsorted(rows, np.arange(first, min(first + _RUN_ROWS, self._rows) + 1))
-            starts = np.append(0, lengths.cumsum())[edges]
-            for piece in pieces_of(starts, _BATCH_RECORDS):
-                checkpoints.check()
-                own = starts[piece.start : piece.stop + 1]
-                new_starts, spread = with_ancestors(own - own[0], entries[own[0] : own[-1]], ancestry)
-                yield np.diff(new_starts), spread
+            yield from by_row(in_order(runs) if self._spilt else runs[0], range(self._rows)[first : first + _RUN_ROWS])
 
     def write(self, left_out: Whole, folder: Path) -> None:
-        concepts, batches = self.spread(left_out)
+        """No concept that is `left_out` counts as an ancestor."""
+        concepts, ancestry = ancestry_of(self._store, self._is_held, left_out)
         lengths = [np.zeros(1, np.int64)]
 
         def entries() -> Iterator[Entries]:
-            for counts, batch in batches:
-                lengths.append(counts)
+            for starts, batch in self._engine.ahead(lambda own: with_ancestors(*own, ancestry), self._pieces()):
+                lengths.append(np.diff(starts))
                 yield batch
 
         checked.write(folder / "history", entries())

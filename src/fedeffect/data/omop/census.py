@@ -18,7 +18,7 @@ from fedeffect.study.omop.domains import DOMAINS, Domain
 DEATHS = -1
 """The place at which the table of deaths is counted."""
 _STRAY_SHARE, _STRAY_PATIENTS = 0.02, 20
-_PAGES = 4  # that begin among the people who are counted at a time
+_PAGES = 8  # that begin among the people who are counted at a time
 _MOST_KEPT = 50_000  # tallies
 
 
@@ -63,15 +63,16 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
     sources = [*(cdm.EVENTS[domain] for domain in filled), cdm.DEATH]
     counts, holders = zip(*(_holders(tables, table, sets) for table in sources), strict=True)
     bases = np.cumsum([0, *map(len, counts)]).tolist()
-    sums = _Sums(np.append(0, np.concatenate(counts).cumsum()), np.concatenate(holders), len(sets))
+    holding = np.append(0, np.concatenate(counts).cumsum()), np.concatenate(holders)
     may_be_undated = [
         calendar.is_undated(tables.store.arrays(f"{each.name}.days")[0]).any() for each in sources
     ]
     read = (table for table, count in zip(sources, counts, strict=True) if count.any())
     firsts = sorted(page.span[0] for table in read for page in tables.pages(table) if page.span)
     edges = [*firsts[::_PAGES], 2**63]
-    for span in (*map(range, edges, edges[1:]), KEYLESS):
-        found, stops = [], [0]
+
+    def of_span(span: range) -> _Sums:
+        sums, found, stops = _Sums(*holding, len(sets)), [], [0]
         for table, count, base, needs_days in zip(sources, counts, bases, may_be_undated, strict=False):
             stops.append(stops[-1])
             for picks in tables.picks(table, span, count > 0, needs_days=bool(needs_days)):
@@ -85,14 +86,14 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
                 stops[-1] += len(ids)
         if found:
             ids, meanings, faults = map(np.concatenate, zip(*found, strict=True))
-            sums.add(
-                ids,
-                meanings,
-                faults,
-                np.array(stops),
-                people[people.searchsorted(span.start) :],
-                span is KEYLESS,
-            )
+            known = people[people.searchsorted(span.start) :]
+            sums.add(ids, meanings, faults, np.array(stops), known, span is KEYLESS)
+        return sums
+
+    sums = of_span(KEYLESS)
+    for each in tables.engine.ahead(of_span, map(range, edges, edges[1:])):
+        sums.held += each.held
+        sums.totals += each.totals
     sums.totals[:, 2:4] //= 1000
     for patients, dated, rest in zip(*sums.held.tolist(), sums.totals.tolist(), strict=True):
         by_domain = {

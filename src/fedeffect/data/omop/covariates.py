@@ -13,7 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.ancestors import Histories
+from fedeffect.data.omop.ancestors import Histories, Run
 from fedeffect.data.omop.arrays import Places, Whole, run_starts
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
@@ -56,16 +56,22 @@ def read_covariates(
         counts = np.zeros((2, len(people)), np.int64)
         known = np.maximum(known_on - 1, design.last_baseline_day(domain)).clip(max=last)
         days = day0 + np.maximum(observed_from, first), day0 + known
-        for picks in tables.picks(table, people, ~np.isin(concepts, barred), days):
+
+        def count(picks: Picks) -> tuple[Whole, Whole, Run, Any]:
             own, kept, entries = _in_windows(picks, places, bits.astype(np.uint8), day0[picks.places] + first)
-            counts[:, picks.places] += own[:2]
-            histories.add(row[picks.places], own[2], entries)
+            found = _MEASURED.empty_table()
             if domain == "measurement":
                 picks = picks.only(kept)
                 numbers = (picks.values(name, _MEASURED.field(name).type) for name in ("value", "unit"))
                 columns = row[picks.places][picks.owners], concepts[picks.meanings], picks.days, *numbers
                 found = pa.table([*columns], schema=_MEASURED)
-                yield found.filter(found["value"].is_valid())
+                found = found.filter(found["value"].is_valid())
+            return picks.places, own[:2], histories.noted(row[picks.places], own[2], entries), found
+
+        for at, own, run, found in tables.each(count, table, people, ~np.isin(concepts, barred), days):
+            counts[:, at] += own
+            histories.add(run)
+            yield found
         records, lacking = counts[:, run_starts(people)]
         if patients := np.count_nonzero(records):
             unmapped[domain] = int((100 * lacking // np.maximum(records, 1)).sum()) // 100, int(patients)

@@ -52,8 +52,8 @@ def derive(engine: Engine, tables: Tables) -> None:
     calendar = Calendar(_SHIFTED_NEVER if is_shifted else _NEVER)
     store.put("never", np.array([calendar.never]))
     for table in (cdm.DEATH, *filled):
-        whole = [Stretch(store.folder / table.name, page, 0, page.rows) for page in tables.pages(table)]
-        days, records = added_up(map(Stretch.count_days, whole))
+        whole = [Stretch(store.folder / table.name, [page]) for page in tables.pages(table)]
+        days, records = added_up(engine.ahead(Stretch.count_days, whole))
         store.put(f"{table.name}.days", days, records)
         is_dated = ~calendar.is_undated(days)
         filler = filler_date(days[is_dated], records[is_dated])
@@ -160,9 +160,9 @@ def _sort_visits(tables: Tables, calendar: Calendar) -> None:
     kinds, places = np.unique(tables.meanings(table).concept, return_inverse=True)
     votes = np.zeros(len(kinds))
     for picks in tables.picks(table):
-        ends, cells = picks.stretch.whole("last_day", picks.rows)
+        ends, filled = picks.stretch.whole("last_day", picks.rows)
         is_never = ends >= calendar.never
-        is_told = ((picks.days != NO_DAY) | is_never) & (cells is None or cells != 0)
+        is_told = ((picks.days != NO_DAY) | is_never) & (filled is None or filled)
         lasts = (ends > picks.days) & ~is_never
         votes += np.bincount(places[picks.meanings], is_told * (2 * lasts - 1), len(kinds))
     tables.store.put("visits", kinds, votes > 0)

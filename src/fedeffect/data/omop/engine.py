@@ -4,10 +4,13 @@ Queries are fixed text. Whatever an analyst wrote reaches them as numbers, in ta
 """
 
 import shutil
-from collections.abc import Callable, Iterator, Mapping
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
+from itertools import chain, islice
 from pathlib import Path
+from threading import current_thread
 from typing import Any, TypeVar
 
 import duckdb
@@ -19,10 +22,13 @@ from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
+from fedeffect.support.threads import Threads
 
 T = TypeVar("T")
+U = TypeVar("U")
 
-_FILES = "files"
+_FILES, _HELPER = "files", "store"
+_HELPER_MB = 100  # of the allowance, for each thread that works ahead
 _NO_DISK = "The cohort needs more disk than `resources.disk_mb` in policy.toml allows."
 _LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
 
@@ -38,6 +44,8 @@ class Engine:
         self._connection = connection
         self._runner = runner
         self._spill = spill
+        self._threads = min(allowance.threads, allowance.memory_mb // _HELPER_MB)
+        self._helpers: Threads | None = None
         self.memory_bytes = allowance.memory_mb << 20
         self.disk_bytes = allowance.disk_mb << 20
 
@@ -81,6 +89,27 @@ class Engine:
         )
         self._connection.unregister("given")
 
+    def ahead(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
+        """As `map`, on threads that keep a few items ahead. The work must run no query."""
+        items = iter(items)
+        first = [*islice(items, 0 if current_thread().name.startswith(_HELPER) else self._threads)]
+        if len(first) < 2:
+            for item in chain(first, items):
+                checkpoints.check()
+                yield work(item)
+            return
+        helpers = self._helpers = self._helpers or Threads(self._threads, _HELPER)
+        begun = deque(helpers.submit(work, item) for item in first)
+        del first
+        while begun:
+            checkpoints.check()
+            begun.extend(helpers.submit(work, item) for item in islice(items, 1))
+            yield begun.popleft().result()
+
+    def close(self) -> None:
+        if self._helpers:
+            self._helpers.shutdown(cancel_futures=True)
+
     def watched(self, work: Callable[[], T]) -> T:
         """Interrupts this engine's query if it is no longer wanted."""
         result = self._runner.submit(work)
@@ -121,7 +150,8 @@ def engine(allowance: Allowance, spill: Path) -> Iterator[Engine]:
             "SET enable_external_access = false; SET lock_configuration = true"
         )
         try:
-            yield Engine(connection, runner, allowance, spill)
+            with closing(Engine(connection, runner, allowance, spill)) as running:
+                yield running
         except (duckdb.Error, pa.ArrowException, OSError) as error:
             raise _explained(error) from None
 

@@ -112,15 +112,20 @@ def _count(
     concepts, dates = tables.meanings(table).concept, tables.days(table)
     is_other = ~np.isin(concepts, () if studied is None else studied if table.is_coded else 0)
     bases = np.array([dates.start, (first_day - day0).min(initial=0)])
-    by_date, by_stage = (
-        np.zeros((2, len(dates)), np.int64),
-        np.zeros((last_day - day0).max(initial=0) + 1 - bases[1], np.int64),
-    )
-    ever, draws = np.full(len(people), _EVER), [np.zeros(0, np.int64)]
-    for picks in tables.picks(table, people, (concepts != 0) | (not table.is_coded), (-ever, ever)):
-        drawn = _witnessed(picks, is_other, described.take(picks.places, 1), bases, by_date, by_stage)
+    stages, ever = (last_day - day0).max(initial=0) + 1 - bases[1], np.full(len(people), _EVER)
+
+    def count(picks: Picks) -> tuple[Days, Days, Days]:
+        counts = np.zeros((2, len(dates)), np.int64), np.zeros(stages, np.int64)
+        drawn = _witnessed(picks, is_other, described.take(picks.places, 1), bases, *counts)
         at = drawn & 0xFFFFFFFF
-        draws.append((picks.days[at] - bases[0]) << 41 | drawn >> 32 << 21 | picks.places[picks.owners[at]])
+        days = picks.days[at] - bases[0]
+        return *counts, days << 41 | drawn >> 32 << 21 | picks.places[picks.owners[at]]
+
+    by_date, by_stage, draws = np.zeros((2, len(dates)), np.int64), np.zeros(stages, np.int64), [people[:0]]
+    for own in tables.each(count, table, people, (concepts != 0) | (not table.is_coded), (-ever, ever)):
+        by_date += own[0]
+        by_stage += own[1]
+        draws.append(own[2])
     words = np.sort(np.concatenate(draws))
     is_kept = np.ones(len(words), bool)
     is_kept[_A_DATE:] = words[_A_DATE:] >> 41 != words[:-_A_DATE] >> 41

@@ -4,8 +4,7 @@ A page has all the rows of some keys, in the order of the keys. A table's key is
 person. Each column is an array of the narrowest cells that hold it, and every read is checked.
 """
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,20 +15,18 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedeffect.data.omop.arrays import Places, Whole, ranges, take_ranges
-from fedeffect.data.omop.store import Column, Page
+from fedeffect.data.omop import blocks
+from fedeffect.data.omop.arrays import Places, Whole, ranges
+from fedeffect.data.omop.blocks import Column
+from fedeffect.data.omop.cdm import CdmTable
+from fedeffect.data.omop.store import Page
 from fedeffect.exact import native
-from fedeffect.support.checked import Checksums
 
 CODE = "code"
 """The column of an event's `Codings`, which stands for its concept and its source concept."""
 NO_DAY = -(2**31)
 EVER = 2**40
-_ALIGNED = 8
 _ZSTD = pa.ipc.IpcWriteOptions(compression="zstd")
-
-
-_BLANK = Column(0, 0, has_blanks=True)
 
 
 class Narrow(NamedTuple):
@@ -40,15 +37,19 @@ class Narrow(NamedTuple):
     cells: Any
 
 
+def has_text(table: CdmTable) -> bool:
+    return any(field.kind == "text" for field in table.fields.values())
+
+
 def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
     """From Arrow's chunks, which are not all blank. A column that `is_listed` has few different values."""
     has_blanks, words = values.null_count > 0, np.zeros(0, np.int64)
     if values.type == pa.string():
-        return Narrow(_BLANK, words, values.combine_chunks())
+        return Narrow(Column(0), words, values.combine_chunks())
     if values.type == pa.float64():
         values = pa.chunked_array([each.view(pa.int64()) for each in values.chunks])
     if name == "id" and not has_blanks and _counts_up(values):
-        return Narrow(Column(0, 0, values[0].as_py(), 1), words, words)
+        return Narrow(Column(0, base=values[0].as_py(), step=1), words, words)
     least, most = (each.as_py() for each in pc.min_max(values).values())
     if name == CODE:
         least, most = 0, max(most, 1 << 8)
@@ -65,32 +66,45 @@ def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
         own -= np.array(base).astype(own.dtype)
         if chunk.null_count:
             own *= _bits(chunk.is_valid())
-    return Narrow(Column(0, cells.itemsize * (most > base), base, 0, has_blanks, len(words)), words, cells)
+    return Narrow(Column(0, base=base, most=most - base, has_blanks=has_blanks), words, cells)
 
 
 def encode(
-    given: Mapping[str, Narrow], rows: range | Whole, keys: Whole | None, starts: Whole
-) -> tuple[Page, list[Any]]:
-    """A page of those rows of the columns, with its bytes."""
-    held = {"keys": [0] if keys is None else keys, "starts": starts}
-    taken = {name: narrowed(name, pa.chunked_array([pa.array(each)])) for name, each in held.items()}
-    taken |= {name: _taken(each, rows) for name, each in given.items()}
-    columns, pieces, size = {}, list[Any](), 0
-    for name, (column, *arrays) in taken.items():
-        columns[name] = replace(column, at=size)
-        for array in arrays:
-            pieces += [array.view(np.uint8).data, bytes(-array.nbytes % _ALIGNED)]
-            size += array.nbytes + len(pieces[-1])
+    given: Mapping[str, Narrow],
+    rows: range | Whole,
+    keys: Whole | None,
+    sizes: Whole,
+    write: Callable[[NDArray[np.uint64]], int],
+) -> Page:
+    """A page of those rows of the columns. `write` gives the place in the file of the blocks that it took."""
+    size = 0
+
+    def written(column: Column, words: Whole, cells: NDArray[Any]) -> Column:
+        nonlocal size
+        if len(words):
+            column = replace(column, words=written(Column(len(words)), words[:0], words))
+        if not len(cells):
+            return column
+        seed, sealed = blocks.sealed(cells)
+        size += sealed.nbytes
+        return replace(column, width=cells.itemsize, at=write(sealed), seed=seed)
+
+    held = {"keys": [0] if keys is None else keys, "sizes": sizes}
+    columns = {
+        name: written(*_taken(narrowed(name, pa.chunked_array([pa.array(each)])), range(len(sizes))))
+        for name, each in held.items()
+    }
+    columns |= {name: written(*_taken(each, rows)) for name, each in given.items()}
     span = None if keys is None else (int(keys[0]), int(keys[-1]))
-    return Page(None, len(rows), span, len(starts) - 1, columns, Checksums.of_pieces(pieces)), pieces
+    return Page(None, len(rows), span, len(sizes), columns, size)
 
 
 def _taken(given: Narrow, rows: range | Whole) -> Narrow:
-    column, words, cells = given
+    column, words, cells = replace(given.column, rows=len(rows)), *given[1:]
     if column.step and isinstance(rows, range):
-        return given._replace(column=replace(column, base=column.base + rows.start))
+        return Narrow(replace(column, base=column.base + rows.start), words, cells)
     if column.step:
-        return Narrow(Column(0, 4, column.base), words, np.asarray(rows, np.uint32))
+        return Narrow(replace(column, step=0), words, np.asarray(rows, np.uint32))
     if len(cells):
         cells = cells[rows.start : rows.stop] if isinstance(rows, range) else cells.take(rows)
     if isinstance(cells, np.ndarray):
@@ -98,7 +112,7 @@ def _taken(given: Narrow, rows: range | Whole) -> Narrow:
     batch, sink = pa.record_batch({"text": cells}), pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, batch.schema, options=_ZSTD) as stream:
         stream.write_batch(batch)
-    return Narrow(Column(0, sink.tell()), words, np.frombuffer(sink.getvalue(), np.uint8))
+    return Narrow(Column(sink.tell()), words, np.frombuffer(sink.getvalue(), np.uint8))
 
 
 def _counts_up(values: Any) -> bool:
@@ -126,67 +140,64 @@ def _bits(flags: Any) -> NDArray[np.uint8]:
     return bits[flags.offset : flags.offset + len(flags)]
 
 
-@dataclass(frozen=True)
-class Stretch:
-    """Some rows of a page that follow each other."""
+class Stretch(NamedTuple):
+    """Pages whose rows are counted as one's. Only the blocks that hold the rows asked for are read."""
 
     path: Path
-    page: Page
-    start: int
-    stop: int
+    pages: Sequence[Page]
 
-    def cells(self, name: str) -> NDArray[Any]:
-        """None if all are the same."""
-        column = self.page.columns.get(name)
-        if not (column and column.width):
-            return np.zeros(0, np.uint8)
-        at = column.at + 8 * column.words + self.start * column.width
-        return self._read(at, (self.stop - self.start) * column.width).view(f"u{column.width}")
+    def columns(self, name: str) -> list[Column]:
+        return [page.columns.get(name) or Column(page.rows, has_blanks=True) for page in self.pages]
 
-    def whole(self, name: str, rows: Places | None = None) -> tuple[Whole, NDArray[Any] | None]:
-        """The values of these rows, or of all, and their cells if 0 stands for a blank."""
-        count = self.stop - self.start if rows is None else len(rows)
-        column = self.page.columns.get(name, _BLANK)
-        cells = self.cells(name)
-        cells = np.zeros(count, np.uint8) if not len(cells) else cells if rows is None else cells.take(rows)
-        if column.words:
-            values = self._read(column.at, 8 * column.words).view(np.int64).take(cells)
-        else:
-            values = np.add(cells, column.base, dtype=np.int64, casting="unsafe")
-        if column.step:
-            values += self.start + (np.arange(count) if rows is None else rows)
-        return values, cells if column.has_blanks else None
+    def keys(self) -> tuple[Whole, Whole]:
+        """With the row at which each starts. The last start is the end of all."""
+        keys, sizes = (blocks.read(self.path, self.columns(name))[0] for name in ("keys", "sizes"))
+        starts = np.zeros(len(sizes) + 1, np.int64)
+        np.cumsum(sizes, out=starts[1:])
+        return keys, starts
 
-    def values(self, name: str, kind: Any, rows: Places | None = None) -> Any:
+    def whole(self, name: str, *rows: NDArray[Any]) -> tuple[Whole, NDArray[np.bool_] | None]:
+        """As `blocks.read`. A blank is 0."""
+        return blocks.read(self.path, self.columns(name), *rows)
+
+    def values(self, name: str, kind: Any, *rows: NDArray[Any]) -> Any:
         """The same, as Arrow's."""
-        if name not in self.page.columns:
-            return pa.nulls(self.stop - self.start if rows is None else len(rows), kind)
         if kind == pa.string():
-            column = self.page.columns[name]
-            texts = pa.ipc.open_stream(self._read(column.at, column.width).data).read_next_batch()[0]
-            return texts.take(self.start + (np.arange(self.stop - self.start) if rows is None else rows))
-        values, cells = self.whole(name, rows)
-        filled = None if cells is None else pa.py_buffer(np.packbits(cells != 0, bitorder="little"))
+            texts = pa.concat_arrays([self._texts(page, name) for page in self.pages])
+            return texts.take(ranges(*rows) if rows[1:] else rows[0])
+        values, filled = self.whole(name, *rows)
+        bits = None if filled is None else pa.py_buffer(np.packbits(filled, bitorder="little"))
         data = values.astype(f"i{kind.byte_width}", copy=False)
-        return pa.Array.from_buffers(kind, len(values), [filled, pa.py_buffer(data)])
+        return pa.Array.from_buffers(kind, len(values), [bits, pa.py_buffer(data)])
+
+    def _texts(self, page: Page, name: str) -> Any:
+        if name not in page.columns:
+            return pa.nulls(page.rows, pa.string())
+        data, _ = blocks.read(self.path, [page.columns[name]], kind=np.uint8)
+        return pa.ipc.open_stream(data.data).read_next_batch()[0]
+
+    def narrow(self, name: str, *rows: NDArray[Any]) -> tuple[NDArray[Any], int]:
+        """Codes or days in few bytes, and what to add to them. A blank day is 0. There may be no cells."""
+        held = [page.columns[name] for page in self.pages if name in page.columns]
+        if not held:
+            return np.zeros(0, np.uint16), 0
+        origin = min(each.base for each in held) - (name != CODE)
+        kind = np.uint32 if max(each.base + each.most for each in held) - origin >> 16 else np.uint16
+        return blocks.read(self.path, self.columns(name), *rows, kind=kind, origin=origin)[0], origin
+
+    def days(self, rows: Places) -> Places:
+        return blocks.read(self.path, self.columns("day"), rows, kind=np.int32, blank=NO_DAY)[0]
 
     def count_days(self) -> Whole:
         """Its days, and the rows of each."""
-        day, cells = self.page.columns.get("day", _BLANK), self.cells("day")
-        counts = np.bincount(cells) if len(cells) else np.array([self.stop - self.start])
+        cells, origin = self.narrow("day")
+        if native.kernels and cells.itemsize == 2:
+            native.kernels.count_cells(cells, counts := np.zeros(1 << 16, np.int64))
+        else:
+            counts = np.bincount(cells, minlength=1)
+        counts[0] += sum(page.rows for page in self.pages) - len(cells)
         held = np.flatnonzero(counts)
-        return np.array([np.where((held == 0) & day.has_blanks, NO_DAY, held + day.base), counts[held]])
-
-    def _read(self, at: int, size: int) -> NDArray[np.uint8]:
-        return self.page.sums.read(self.path, at, size, base=self.page.at)
-
-
-def keys_of(path: Path, page: Page, first: int = 0, stop: int | None = None) -> tuple[Whole, Whole]:
-    """Those keys of the page, and where their rows start. The last start is the end of all."""
-    stop = page.keys if stop is None else stop
-    return Stretch(path, page, first, stop).whole("keys")[0], Stretch(path, page, first, stop + 1).whole(
-        "starts"
-    )[0]
+        return np.array([np.where(held, held + origin, NO_DAY), counts[held]])
 
 
 class Excerpt(NamedTuple):
@@ -200,14 +211,7 @@ class Excerpt(NamedTuple):
     """Each key's first row in the stretch."""
     codes: NDArray[Any]
     days: NDArray[Any]
-
-    def only(self, own: Whole) -> "Excerpt":
-        """Of the keys at these places."""
-        firsts, lengths = self.starts[own], np.diff(self.starts)[own]
-        codes, days = (take_ranges(each, firsts, lengths) if len(each) else each for each in self[4:])
-        return Excerpt(
-            self.stretch, self.keys[own], np.append(0, lengths.cumsum()), self.origins[own], codes, days
-        )
+    day_origin: int
 
     def pick(self, own: Whole, wanted: NDArray[np.bool_], earliest: Whole, latest: Whole) -> Places:
         """The rows of the keys at these places whose codes are wanted, and whose days lie between that key's.
@@ -215,18 +219,17 @@ class Excerpt(NamedTuple):
         It gives four arrays: the rows, their keys' places in `own`, their codes and their days. `wanted` must
         be long enough for any code of two bytes.
         """
-        day = self.stretch.page.columns.get("day", _BLANK)
         firsts, stops, origins = self.starts[own], self.starts[own + 1], self.origins[own]
         lengths = stops - firsts
         if native.kernels:
             found = np.empty((4, lengths.sum()), np.int32)
             cells = self.codes.view(np.uint8), self.days.view(np.uint8)
-            layout = np.array([self.starts[-1], day.base, day.has_blanks], np.int64)
+            layout = np.array([self.starts[-1], self.day_origin], np.int64)
             given = firsts, stops, origins, earliest, latest, *cells, wanted, layout
             picked = found[:, : native.kernels.pick_rows(*given, found)]
             return picked if 2 * picked.size > found.size else picked.copy()  # or a few would hold it all
         at, owners = ranges(firsts, lengths), np.repeat(np.arange(len(own)), lengths)
-        codes, days = (each[at] if len(each) else np.zeros_like(at) for each in self[4:])
-        days = np.where((days == 0) & day.has_blanks, NO_DAY, days.astype(np.int64) + day.base)
+        codes, days = (each[at] if len(each) else np.zeros_like(at) for each in (self.codes, self.days))
+        days = np.where(days, days.astype(np.int64) + self.day_origin, NO_DAY)
         is_kept = wanted[codes] & (days >= earliest[owners]) & (days <= latest[owners])
         return np.array([each[is_kept] for each in (ranges(origins, lengths), owners, codes, days)], np.int32)

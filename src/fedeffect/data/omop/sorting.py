@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedeffect.data.omop import fields, pages
 from fedeffect.data.omop.arrays import Whole, pieces_of, run_starts
@@ -27,6 +27,7 @@ RUN_ROWS = 1 << 20
 TEXT_ROWS = 1 << 14  # of a page with text, which is read whole
 FAN_IN = 256
 """The runs that are merged at once. With more, each gives too few rows to be worth a read."""
+_KEY_ROWS = 16  # that a key counts for in a page, since all its keys are read to find one
 _SAMPLED = 256  # rows, for each key that shows where to cut runs
 
 Map = Callable[..., Iterable[Any]]
@@ -38,7 +39,7 @@ class Writer:
     def __init__(self, table: CdmTable, path: Path) -> None:
         self.table, self.path = table, path
         self.codings = Codings()
-        self._has_text = any(field.kind == "text" for field in table.fields.values())
+        self._has_text = pages.has_text(table)
         self._listed = [
             name
             for name, field in table.fields.items()
@@ -78,7 +79,7 @@ class Writer:
         batches.clear()
         if keyless := rows[key].null_count if key else len(rows):
             own = rows.filter(rows[key].is_null()) if key else rows
-            yield self._page(self._narrowed(own), range(keyless), None, np.array([0, keyless]))
+            yield pages.encode(self._narrowed(own), range(keyless), None, np.array([keyless]), self._append)
             if keyless == len(rows):
                 return
             rows = rows.filter(rows[key].is_valid())
@@ -88,10 +89,11 @@ class Writer:
         if (keys[1:] < keys[:-1]).any():
             keys = keys.take(order := _order(keys))
         starts = np.append(run_starts(keys), len(keys))
-        size = TEXT_ROWS if self._has_text else -(-len(keys) // max(len(keys) // RUN_ROWS, 1))
-        for piece in pieces_of(starts, size):
+        weights = starts + np.arange(len(starts)) * _KEY_ROWS * (not self._has_text)
+        size = TEXT_ROWS if self._has_text else -(-weights[-1] // max(weights[-1] // RUN_ROWS, 1))
+        for piece in pieces_of(weights, size):
             own = starts[piece.start : piece.stop + 1]
-            yield self._page(columns, order[own[0] : own[-1]], keys[own[:-1]], own - own[0])
+            yield pages.encode(columns, order[own[0] : own[-1]], keys[own[:-1]], np.diff(own), self._append)
 
     def _narrowed(self, rows: Any) -> dict[str, Narrow]:
         return {
@@ -100,26 +102,22 @@ class Writer:
             if name != self.table.key and values.null_count < len(values)
         }
 
-    def _page(
-        self, columns: dict[str, Narrow], rows: range | Whole, keys: Whole | None, starts: Whole
-    ) -> Page:
-        page, pieces = pages.encode(columns, rows, keys, starts)
+    def _append(self, blocks: NDArray[np.uint64]) -> int:
         with self._lock:
-            at, self._size = self._size, self._size + page.sums.size
+            at, self._size = self._size, self._size + blocks.nbytes
         with self.path.open("r+b") as file:
             file.seek(at)
-            file.writelines(pieces)
-        return replace(page, at=at)
+            file.write(blocks.data)
+        return at
 
     def in_order(self, written: Sequence[Page], most_rows: int, each: Map) -> list[Page]:
         """Those pages' rows, as the file will now hold them. `each` thread holds about `most_rows`."""
         keyed = sorted((page for page in written if page.span), key=lambda page: page.span or ())
         is_apart = all(a[1] < b[0] for a, b in pairwise(page.span for page in keyed if page.span))
-        are_full = len(keyed) <= 8 + 4 * sum(page.rows for page in keyed) // (
-            TEXT_ROWS if self._has_text else RUN_ROWS
-        )
+        weight = sum(page.rows + _KEY_ROWS * page.keys * (not self._has_text) for page in keyed)
+        are_full = len(keyed) <= 8 + 4 * weight // (TEXT_ROWS if self._has_text else RUN_ROWS)
         keyless = [page for page in written if not page.span]
-        if is_apart and are_full and sum(page.sums.size for page in written) == self._size:
+        if is_apart and are_full and sum(page.size for page in written) == self._size:
             return keyed + keyless
         runs = _runs([page for page in written if page.span])
         while True:
@@ -129,7 +127,7 @@ class Writer:
             merges = -(-len(runs) // FAN_IN)
             groups = ([page for run in runs[at::merges] for page in run] for at in range(merges))
             runs = [self._merged(former, group, most_rows >> 2 * self._has_text, each) for group in groups]
-            keyless = [*self.write(self._rows(former, page, 0, page.keys) for page in keyless)]
+            keyless = [*self.write(self._rows(former, page, 0, page.keys, 0) for page in keyless)]
             former.unlink()
             if merges <= 1:
                 return [page for run in runs for page in run] + keyless
@@ -138,18 +136,19 @@ class Writer:
         """Each range of keys is sorted by itself. A key with more rows than may be held has several pages."""
 
         def sample(page: Page) -> Whole:
-            keys, starts = pages.keys_of(path, page)
+            keys, starts = Stretch(path, [page]).keys()
             return keys[np.searchsorted(starts, np.arange(0, page.rows, _SAMPLED), "right") - 1]
 
         step = max(most_rows // _SAMPLED, 1)
         chosen = np.sort(np.concatenate([*each(sample, merged)]))[::step]
         huge = chosen[1:][chosen[1:] == chosen[:-1]]
         firsts = np.union1d(chosen, huge[huge < 2**63 - 1] + 1)
-        ranged: list[list[tuple[Page, int, int]]] = [[] for _ in firsts]
+        ranged: list[list[tuple[Page, int, int, int]]] = [[] for _ in firsts]
         for page in merged:
-            cuts = np.append(np.searchsorted(pages.keys_of(path, page)[0], firsts), page.keys)
+            keys, starts = Stretch(path, [page]).keys()
+            cuts = np.append(np.searchsorted(keys, firsts), page.keys)
             for at in np.flatnonzero(np.diff(cuts)):
-                ranged[at].append((page, int(cuts[at]), int(cuts[at + 1])))
+                ranged[at].append((page, int(cuts[at]), int(cuts[at + 1]), int(starts[cuts[at]])))
 
         def of_range(at: int) -> list[Page]:
             batches = (self._rows(path, *own) for own in ranged[at])
@@ -157,13 +156,14 @@ class Writer:
 
         return [page for own in each(of_range, range(len(firsts))) for page in own]
 
-    def _rows(self, path: Path, page: Page, first: int, stop: int) -> Any:
-        keys, starts = pages.keys_of(path, page, first, stop)
-        stretch = Stretch(path, page, int(starts[0]), int(starts[-1]))
-        kinds = {CODE: pa.int32(), **fields.types(self.table)}
-        columns = {name: stretch.values(name, kind) for name, kind in kinds.items() if name in page.columns}
+    def _rows(self, path: Path, page: Page, first: int, stop: int, first_row: int) -> Any:
+        """Of the page's keys from `first`, which starts at `first_row`."""
+        stretch, own = Stretch(path, [page]), np.array([[first], [stop - first]])
+        keys, sizes = (stretch.whole(name, *own)[0] for name in ("keys", "sizes"))
+        kinds, rows = {CODE: pa.int32(), **fields.types(self.table)}, np.array([[first_row], [sizes.sum()]])
+        columns = {name: stretch.values(name, kind, *rows) for name, kind in kinds.items() if name in page.columns}
         if key := self.table.key:
-            columns[key] = np.repeat(keys, np.diff(starts)) if page.span else pa.nulls(page.rows, pa.int64())
+            columns[key] = np.repeat(keys, sizes) if page.span else pa.nulls(page.rows, pa.int64())
         return pa.table(columns)
 
 

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import cdm
+from fedeffect.data.omop import blocks, cdm
 from fedeffect.data.omop.arrays import Whole
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.sources.parts import Part
@@ -26,21 +26,8 @@ from fedeffect.exact.message import sha256
 from fedeffect.support import checked
 
 INDEX = "index"
-RULES = 2
+RULES = 3
 """Of loading. A release that could make another store of the same source raises it."""
-
-
-class Column(Struct, frozen=True, array_like=True):
-    """A value is its cell, plus `base`, plus `step` times its row. If it `has_blanks`, their cell is 0."""
-
-    at: int
-    width: int
-    """Of a cell, in bytes. For text, which is one message of Arrow's, it is the size of all."""
-    base: int = 0
-    step: int = 0
-    has_blanks: bool = False
-    words: int = 0
-    """If so many words of 8 bytes come before the cells, then the cell chooses one."""
 
 
 class Page(Struct, frozen=True, array_like=True):
@@ -50,10 +37,9 @@ class Page(Struct, frozen=True, array_like=True):
     span: tuple[int, int] | None
     """Its first and last key. None if its rows have no key."""
     keys: int
-    columns: dict[str, Column]
-    """With `keys` and their `starts`. One that is all blank is left out."""
-    sums: checked.Checksums
-    at: int = 0
+    columns: dict[str, blocks.Column]
+    """With `keys`, and their `sizes` in rows. One that is all blank is left out. Text is Arrow's bytes."""
+    size: int
 
 
 class StoredTable(Struct, frozen=True):
@@ -130,7 +116,8 @@ class Store:
             sums.read(self.folder / name, 0, sums.size)
         for name, table in self.index.tables.items():
             for page in table.pages:
-                page.sums.read(self.folder / name, 0, page.sums.size, base=page.at)
+                for column in page.columns.values():
+                    blocks.read(self.folder / name, [column])
 
     def table(self, table: cdm.CdmTable) -> StoredTable:
         """Raises the table's fault, if it has one."""

@@ -6,12 +6,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.ancestors import Histories
-from fedeffect.data.omop.arrays import is_among
+from fedeffect.data.omop.ancestors import Run, ancestry_of, by_row, in_order
+from fedeffect.data.omop.arrays import Whole, is_among
 from fedeffect.data.omop.bars import unenforceable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import fault_of
-from fedeffect.data.omop.history import WINDOW_BITS
+from fedeffect.data.omop.history import WINDOW_BITS, with_ancestors
 from fedeffect.data.omop.manifest import Access
 from fedeffect.data.omop.outages import Witnesses, find_outages
 from fedeffect.data.omop.pages import NO_DAY
@@ -27,6 +27,7 @@ COUNTED_PEOPLE, _ONE_IN = 200_000, 40
 """The inventory samples more, and a large site more still, or a loose bound on its users of a rare drug makes
 studies wait for it."""
 
+_TOGETHER = 4096  # people, whom one thread counts at a time
 _SAMPLED = Among("person", "SELECT person FROM sampled")
 _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
 _CHECKED = ("person", "concept", "is_mapped_anew", "day", "last_day", "supply", "value", "unit")
@@ -88,23 +89,9 @@ def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -
     """A barred concept is left out, with its descendants and its ancestors, whose counts would show it."""
     engine.put("listed", {"id": access.barred})
     [people] = engine.arrays(f"{_SAMPLED.query} ORDER BY person").values()
-    histories, seen = Histories(engine, tables.store, sample.sampled), set()
-    for table in filter(tables.has_rows, (cdm.EVENTS[domain] for domain in access.domains)):
-        concepts, [places] = tables.meanings(table).concept, tables.store.arrays(f"{table.name}.places")
-        is_seen = np.zeros(len(concepts), bool)
-        for picks in tables.picks(table, people, concepts != 0, needs_days=False):
-            lengths = np.bincount(picks.owners, minlength=len(picks.places))
-            histories.add(
-                picks.places, lengths, (places << WINDOW_BITS | 1).astype(np.uint32).take(picks.meanings)
-            )
-            is_seen[picks.meanings] = True
-        seen.update(concepts[is_seen].tolist())
-    concepts, batches = histories.spread(np.zeros(0, np.int64))
-    patients = np.zeros(len(concepts), np.int64)
-    for _, entries in batches:
-        patients += np.bincount(entries >> WINDOW_BITS, minlength=len(patients))
-    engine.put("counts", {"concept": concepts, "patients": patients})
-    engine.put("seen", {"concept": [*seen]})
+    concepts, patients, seen = _count_holders(tables, people, access)
+    engine.put("counts", {"concept": concepts[patients > 0], "patients": patients[patients > 0]})
+    engine.put("seen", {"concept": seen})
     if access.barred:
         among = Among("descendant", "SELECT concept FROM seen UNION SELECT id FROM listed")
         engine.run(
@@ -124,6 +111,31 @@ def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -
     present = [domain for domain, table in cdm.EVENTS.items() if tables.has(table)]
     is_whole = not access.barred and set(present) <= set(access.domains)
     return Inventory(sample, [Counted(*row) for row in counted], is_whole)
+
+
+def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole, Whole, Whole]:
+    """Concepts, with the people who have each or a descendant. Then those that any record has."""
+    [coded] = tables.store.arrays("concepts")
+    concepts, ancestry = ancestry_of(tables.store, coded != 0, coded[:0])
+    read = [*filter(tables.has_rows, (cdm.EVENTS[domain] for domain in access.domains))]
+    is_seen = np.zeros(len(coded), bool)
+
+    def count(own: Whole) -> Whole:
+        runs, patients = [], np.zeros(len(concepts), np.int64)
+        for table in read:
+            [places] = tables.store.arrays(f"{table.name}.places")
+            entries = (places << WINDOW_BITS | 1).astype(np.uint32)
+            for picks in tables.picks(table, own, coded[places] != 0, needs_days=False):
+                starts = picks.owners.searchsorted(np.arange(len(picks.places) + 1, dtype=np.int32))
+                runs.append(Run(picks.places, np.diff(starts), entries.take(picks.meanings)))
+                if access.barred:
+                    is_seen[places[picks.meanings]] = True
+        for piece in by_row(in_order(runs), range(len(own))):
+            patients += np.bincount(with_ancestors(*piece, ancestry)[1] >> WINDOW_BITS, minlength=len(patients))
+        return patients
+
+    counts = tables.engine.ahead(count, np.split(people, range(_TOGETHER, len(people), _TOGETHER)))
+    return concepts, sum(counts, np.zeros(len(concepts), np.int64)), coded[is_seen]
 
 
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:

@@ -1,9 +1,9 @@
 """A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time."""
 
-from collections.abc import Collection, Iterable, Iterator
-from itertools import chain, count
+from collections.abc import Callable, Collection, Iterable, Iterator
+from itertools import count
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -15,17 +15,19 @@ from fedeffect.data.omop.arrays import Places, Whole, is_among, pieces_of, range
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
-from fedeffect.data.omop.pages import EVER, Excerpt, Stretch
+from fedeffect.data.omop.pages import EVER, Excerpt, Stretch, has_text
 from fedeffect.data.omop.store import Page, Store
-from fedeffect.support import checkpoints
 
-PICKED_ROWS = 1 << 21  # that are looked at together, if people are asked for many times each
+PICKED_ROWS = 1 << 20
+"""About so many are read and looked at together. With fewer, threads would wait for the interpreter."""
+_MOST_PAGES = 64  # whose keys are read together
 KEYLESS = range(0)
 """In place of keys, it asks for the rows that have none."""
 _COPIED_ROWS = 1 << 18
 _FOCUS_PART = 4  # of the engine's memory
 _names = count()
 
+T = TypeVar("T")
 Flags = NDArray[np.bool_]
 
 
@@ -47,7 +49,7 @@ class Meanings(NamedTuple):
 
 
 class Picks(NamedTuple):
-    """Rows of one page, in the order of their owners."""
+    """Rows of one stretch, in the order of their owners."""
 
     stretch: Stretch
     keys: Whole | None
@@ -64,8 +66,7 @@ class Picks(NamedTuple):
 
     def whole(self, name: str) -> Whole:
         """A blank is 0."""
-        values, cells = self.stretch.whole(name, self.rows)
-        return values if cells is None else values * (cells != 0)
+        return self.stretch.whole(name, self.rows)[0]
 
     def values(self, name: str, kind: Any) -> Any:
         return self.stretch.values(name, kind, self.rows)
@@ -75,7 +76,7 @@ class Tables:
     def __init__(self, store: Store, engine: Engine, part: int | None = None) -> None:
         """While a store is loaded, one `part` of the source can be read by itself."""
         self.store = store
-        self._engine = engine
+        self.engine = engine
         self._part = part
         self._excerpts: dict[tuple[Path, int], Excerpt] = {}
         self.focus(np.zeros(0, np.int64))
@@ -100,7 +101,7 @@ class Tables:
     def keys(self, table: CdmTable) -> Iterator[tuple[Whole, Whole]]:
         """For each page, its keys and how many rows each has."""
         for page in (page for page in self.pages(table) if page.span):
-            keys, starts = pages.keys_of(self.store.folder / table.name, page)
+            keys, starts = Stretch(self.store.folder / table.name, [page]).keys()
             yield keys, np.diff(starts)
 
     def meanings(self, table: CdmTable, as_stored: bool = False) -> Meanings:
@@ -114,10 +115,14 @@ class Tables:
 
     def focus(self, people: Whole) -> None:
         """These people's codes and days will be kept in memory once read, as far as there is room."""
-        self._focus, self._excerpts, self._room = people, {}, self._engine.memory_bytes // _FOCUS_PART
+        self._focus, self._excerpts, self._room = people, {}, self.engine.memory_bytes // _FOCUS_PART
 
-    def picks(
+    def picks(self, *given: Any, **options: Any) -> Iterator[Picks]:
+        return self.each(lambda picks: picks, *given, **options)
+
+    def each(
         self,
+        work: Callable[[Picks], T],
         table: CdmTable,
         keys: Whole | range | None = None,
         wanted: Flags | None = None,
@@ -125,8 +130,8 @@ class Tables:
         *,
         as_stored: bool = False,
         needs_days: bool = True,
-    ) -> Iterator[Picks]:
-        """The rows of those keys, once for each of their `wanted` meanings.
+    ) -> Iterator[T]:
+        """Works, on several threads, on the rows of those keys, once for each of their `wanted` meanings.
 
         The keys must not fall, but may repeat. Each may have its own first and last of `days`.
         """
@@ -137,29 +142,24 @@ class Tables:
         if has_several := codes[-1] < len(codes) - 1:
             firsts = np.append(run_starts(codes), len(codes))
         by_code[codes[wanted]] = True
-        path = self.store.folder / table.name
-        is_focused = table.is_coded and isinstance(keys, np.ndarray) and is_among(keys, self._focus).all()
+        is_scan = not isinstance(keys, np.ndarray)
+        has_days = needs_days and (not is_scan or wanted.all())
 
-        def of_page(page: Page) -> Iterator[Picks]:
-            if is_focused:
-                excerpt = self._focused(path, page)
-            else:
-                excerpt = _excerpt(path, page, keys if page.span else None, needs_days)
-            places = own = np.arange(len(excerpt.keys))
-            if isinstance(keys, np.ndarray):
-                places, own = _matched(keys, excerpt.keys)
-            sizes = np.append(0, np.diff(excerpt.starts)[own].cumsum())
-            for piece in pieces_of(sizes, PICKED_ROWS):
-                at = places[piece]
-                ends = (
-                    (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
-                )
-                found = excerpt.pick(own[piece], by_code, *ends)
-                yield Picks(excerpt.stretch, excerpt.keys[own[piece]] if page.span else None, at, *found)
+        def pieces() -> Iterator[tuple[Excerpt, Whole, Whole]]:
+            for excerpt in self._excerpts_of(table, keys, has_days) if wanted.any() else ():
+                places = own = np.arange(len(excerpt.keys))
+                if isinstance(keys, np.ndarray):
+                    places, own = _matched(keys, excerpt.keys)
+                sizes = np.append(0, np.diff(excerpt.starts)[own].cumsum())
+                yield from ((excerpt, places[at], own[at]) for at in pieces_of(sizes, 2 * PICKED_ROWS))
 
-        read = [page for page in self.pages(table) if _meets(keys, page)] if wanted.any() else []
-        for picks in chain.from_iterable(map(of_page, read)):
-            checkpoints.check()
+        def of_piece(piece: tuple[Excerpt, Whole, Whole]) -> list[T]:
+            excerpt, at, own = piece
+            ends = (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
+            owners = excerpt.keys[own] if excerpt.stretch.pages[0].span else None
+            picks = Picks(excerpt.stretch, owners, at, *excerpt.pick(own, by_code, *ends))
+            if needs_days and not has_days:
+                picks = picks._replace(days=excerpt.stretch.days(picks.rows))
             if has_several:
                 own = firsts[picks.meanings]
                 counts = firsts[picks.meanings + 1] - own
@@ -167,16 +167,26 @@ class Tables:
                 is_wanted = wanted[meanings]
                 picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
                 picks = picks._replace(meanings=meanings[is_wanted])
-            if len(picks.rows):
-                yield picks
+            return [work(picks)] if len(picks.rows) else []
 
-    def _focused(self, path: Path, page: Page) -> Excerpt:
-        if (excerpt := self._excerpts.get((path, page.at))) is None:
-            excerpt = _excerpt(path, page, self._focus, True)
-            if self._room > 0:
-                excerpt = self._excerpts[path, page.at] = excerpt.only(_matched(self._focus, excerpt.keys)[1])
-                self._room -= sum(each.nbytes for each in excerpt[1:])
-        return excerpt
+        for found in self.engine.ahead(of_piece, pieces()):
+            yield from found
+
+    def _excerpts_of(self, table: CdmTable, keys: Whole | range | None, has_days: bool) -> Iterator[Excerpt]:
+        path = self.store.folder / table.name
+        is_focused = table.is_coded and isinstance(keys, np.ndarray) and is_among(keys, self._focus).all()
+
+        def read(own: list[Page]) -> Excerpt:
+            if not (is_focused and ((path, id(own[0])) in self._excerpts or self._room > 0)):
+                return _excerpt(Stretch(path, own), keys if own[0].span else None, has_days)
+            if (excerpt := self._excerpts.get((path, id(own[0])))) is None:
+                excerpt = self._excerpts[path, id(own[0])] = _excerpt(Stretch(path, own), self._focus, True)
+                self._room -= sum(each.nbytes for each in excerpt[1:-1])
+            return excerpt
+
+        stretches = _stretches(table, self.pages(table), self._focus if is_focused else keys)
+        is_held = is_focused and all((path, id(own[0])) in self._excerpts for own in stretches)
+        return (map if is_held else self.engine.ahead)(read, stretches)
 
     def days(self, table: CdmTable) -> range:
         """From the first of its records to the last."""
@@ -221,16 +231,14 @@ class Tables:
                 return pa.array(picks.days, mask=picks.days == pages.NO_DAY)
             return picks.values(name, kinds[name])
 
-        def batches() -> Iterator[Any]:
-            for picks in self.picks(
-                table, keys, wanted, as_stored=as_stored, needs_days="day" in schema.names
-            ):
-                for name, own in ids.items():
-                    is_among = pc.is_in(picks.values(name, kinds[name]), pa.array(own))
-                    picks = picks.only(is_among.to_numpy(zero_copy_only=False))
-                yield pa.table([column(picks, name) for name in schema.names], schema=schema)
+        def batch(picks: Picks) -> Any:
+            for name, own in ids.items():
+                is_among = pc.is_in(picks.values(name, kinds[name]), pa.array(own))
+                picks = picks.only(is_among.to_numpy(zero_copy_only=False))
+            return pa.table([column(picks, name) for name in schema.names], schema=schema)
 
-        return self.copied(schema, batches())
+        needs_days = "day" in schema.names
+        return self.copied(schema, self.each(batch, table, keys, wanted, as_stored=as_stored, needs_days=needs_days))
 
     def copied(self, schema: Any, batches: Iterable[Any]) -> str:
         """The name of a new table of the engine's, with those rows of Arrow's."""
@@ -238,44 +246,55 @@ class Tables:
         for batch in batches:
             waiting.append(batch)
             if (rows := rows + len(batch)) >= _COPIED_ROWS:
-                self._engine.append(name, pa.concat_tables(waiting))
+                self.engine.append(name, pa.concat_tables(waiting))
                 waiting, rows = waiting[:1], 0
-        self._engine.append(name, pa.concat_tables(waiting).combine_chunks())
+        self.engine.append(name, pa.concat_tables(waiting).combine_chunks())
         return name
 
     def _ids(self, query: str) -> Whole:
-        ids = self._engine.arrays(
+        ids = self.engine.arrays(
             f"SELECT sought::BIGINT AS id FROM ({query}) ids(sought) WHERE sought NOTNULL"
         )
         found = np.sort(ids["id"])
         return found[run_starts(found)]
 
 
-def _meets(keys: Whole | range | None, page: Page) -> bool:
-    if keys is None or page.span is None:
-        return keys is None or keys is KEYLESS
-    first, last = page.span
-    if isinstance(keys, range):
-        return max(keys.start, first) < min(keys.stop, last + 1)
-    return bool(keys.searchsorted(first) < keys.searchsorted(last, "right"))
+def _stretches(table: CdmTable, given: list[Page], keys: Whole | range | None) -> list[list[Page]]:
+    """The pages that may hold those keys, in runs whose keys rise. Each has enough to be worth a reading."""
+    if keys is KEYLESS:
+        return [[page] for page in given if not page.span]
+    keyed = [page for page in given if page.span]
+    firsts, lasts = np.array([page.span for page in keyed], np.int64).reshape(-1, 2).T
+    if isinstance(keys, np.ndarray):
+        shares = (keys.searchsorted(lasts, "right") - keys.searchsorted(firsts)) / [each.keys for each in keyed]
+    else:
+        shares = firsts == firsts if keys is None else (firsts <= keys[-1]) & (lasts >= keys[0])
+    found, rows, most = list[list[Page]](), 0.0, 1 if has_text(table) else _MOST_PAGES
+    for at in np.flatnonzero(shares).tolist():
+        page, last = keyed[at], found[-1][-1].span if found else None
+        if not last or last[1] >= firsts[at] or rows >= PICKED_ROWS or len(found[-1]) == most:
+            found.append([])
+            rows = 0
+        found[-1].append(page)
+        rows += shares[at] * page.rows
+    return found + (_stretches(table, given, KEYLESS) if keys is None else [])
 
 
-def _excerpt(path: Path, page: Page, asked: Whole | range | None, needs_days: bool) -> Excerpt:
-    """From the first key that was asked for to the last."""
-    keys, starts = pages.keys_of(path, page)
+def _excerpt(stretch: Stretch, asked: Whole | range | None, has_days: bool) -> Excerpt:
+    keys, starts = stretch.keys()
     if isinstance(asked, np.ndarray):
         own = _matched(asked, keys)[1]
-        first, stop = (own[0], own[-1] + 1) if len(own) else (0, 0)
+        own = own[run_starts(own)]
+        keys, origins = keys[own], starts[own]
+        rows = origins, starts[own + 1] - origins
+        starts = np.append(0, rows[1].cumsum())
     else:
-        first, stop = (
-            (keys.searchsorted(asked[0]), keys.searchsorted(asked[-1], "right")) if asked else (0, len(keys))
-        )
-    stretch, starts = (
-        Stretch(path, page, int(starts[first]), int(starts[stop])),
-        starts[first : stop + 1] - starts[first],
-    )
-    cells = stretch.cells(pages.CODE), stretch.cells("day" if needs_days else "")
-    return Excerpt(stretch, keys[first:stop], starts, starts, *cells)
+        first, stop = (keys.searchsorted(asked[0]), keys.searchsorted(asked[-1], "right")) if asked else (0, len(keys))
+        keys, origins = keys[first:stop], starts[first : stop + 1]
+        starts = origins - origins[0]
+        rows = origins[:1], starts[-1:]
+    codes, _ = stretch.narrow(pages.CODE, *rows)
+    return Excerpt(stretch, keys, starts, origins, codes, *stretch.narrow("day" if has_days else "", *rows))
 
 
 def _matched(asked: Whole, keys: Whole) -> tuple[Whole, Whole]:

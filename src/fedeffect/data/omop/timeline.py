@@ -5,7 +5,7 @@ It leaves the table `firsts (person, day)`, with each patient's earliest record.
 
 import math
 from collections.abc import Iterator
-from typing import Any
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +17,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.pages import EVER
 from fedeffect.data.omop.standard import calendar_of
-from fedeffect.data.omop.tables import Picks, Tables
+from fedeffect.data.omop.tables import Flags, Picks, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
@@ -45,22 +45,11 @@ def look_over(engine: Engine, tables: Tables, design: Design, resolved: Resolved
         table = cdm.EVENTS[domain]
         is_unmapped, span = np.isin(tables.meanings(table).concept, unplaced), tables.days(table)
         days = np.arange(span.start, span.stop)
-        is_dated, by_day = ~calendar.is_undated(days), np.zeros((2, len(days)), np.int64)
-        for picks in tables.picks(
-            table, people, days=(np.full(len(people), span.start), np.full(len(people), EVER))
-        ):
-            own = firsts[picks.places]
-            _count_at_risk(
-                picks,
-                is_unmapped,
-                is_dated,
-                days[:1],
-                day0[picks.places],
-                last_day[picks.places],
-                own,
-                by_day,
-            )
-            firsts[picks.places] = own
+        count = partial(_count_at_risk, is_unmapped, ~calendar.is_undated(days), days[:1], day0, last_day)
+        by_day, dated = np.zeros((2, len(days)), np.int64), np.repeat([[span.start], [EVER]], len(people), 1)
+        for places, own, counted in tables.each(count, table, people, days=(*dated,)):
+            firsts[places] = np.minimum(firsts[places], own)
+            by_day += counted
         days, by_day = days[by_day.any(0)], by_day[:, by_day.any(0)]
         periods = np.sign(days) * (abs(days) // _PERIOD_DAYS)
         mapped, unmapped = np.add.reduceat(by_day, starts := run_starts(periods), 1)
@@ -72,16 +61,21 @@ def look_over(engine: Engine, tables: Tables, design: Design, resolved: Resolved
     return counts
 
 
-def _count_at_risk(picks: Picks, *given: NDArray[Any]) -> None:
-    """Lowers the owners' `firsts`, and counts the mapped and unmapped records of each day from `base`."""
+def _count_at_risk(
+    is_unmapped: Flags, is_dated: Flags, base: Counts, day0: Counts, last_day: Counts, picks: Picks
+) -> tuple[Counts, Counts, Counts]:
+    """The owners' places and first days, and the mapped and unmapped records of each day from `base`."""
+    day0, last_day = day0[picks.places], last_day[picks.places]
+    firsts, by_day = np.full(len(day0), EVER), np.zeros((2, len(is_dated)), np.int64)
     if native.kernels:
-        native.kernels.count_at_risk(*native.dense(picks.owners, picks.meanings, picks.days), *given)
-        return
-    is_unmapped, is_dated, base, day0, last_day, firsts, by_day = given
-    picks = picks.only(is_dated[picks.days - base])
-    np.minimum.at(firsts, picks.owners, picks.days)
-    is_at_risk = (picks.days > day0[picks.owners]) & (picks.days <= last_day[picks.owners])
-    np.add.at(by_day, (is_unmapped[picks.meanings].astype(int), picks.days - base), is_at_risk)
+        given = native.dense(picks.owners, picks.meanings, picks.days)
+        native.kernels.count_at_risk(*given, is_unmapped, is_dated, base, day0, last_day, firsts, by_day)
+    else:
+        picks = picks.only(is_dated[picks.days - base])
+        np.minimum.at(firsts, picks.owners, picks.days)
+        is_at_risk = (picks.days > day0[picks.owners]) & (picks.days <= last_day[picks.owners])
+        np.add.at(by_day, (is_unmapped[picks.meanings].astype(int), picks.days - base), is_at_risk)
+    return picks.places, firsts, by_day
 
 
 def _unmapped(

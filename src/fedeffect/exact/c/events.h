@@ -1,10 +1,5 @@
 /* Passes over the records in a site's store. Each is defined by the function in data/omop that calls it, and
  * checks each index as it is used. A cell has 0 to 4 bytes. */
-#define ALWAYS_INLINE static inline __attribute__((always_inline))
-#define CHECK(is_sound)                                                                                       \
-    if (__builtin_expect(!(is_sound), 0)) return OUT_OF_RANGE
-#define IS_BELOW(index, limit) ((uint64_t)(index) < (uint64_t)(limit))
-
 ALWAYS_INLINE uint32_t cell_at(const void *cells, const Size width, Size row) {
     return width == 2   ? ((const uint16_t *)cells)[row]
            : width == 4 ? ((const uint32_t *)cells)[row]
@@ -12,13 +7,13 @@ ALWAYS_INLINE uint32_t cell_at(const void *cells, const Size width, Size row) {
                         : 0;
 }
 
-#define DAY_AT(row) (cell_at(day_cells, day_width, row) == blank ? INT32_MIN : cell_at(day_cells, day_width, row) + base)
+#define DAY_AT(row) (cell_at(day_cells, day_width, row) ? cell_at(day_cells, day_width, row) + base : INT32_MIN)
 
 ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_width) {
     const int64_t *firsts = ARRAY(0), *stops = ARRAY(1), *origins = ARRAY(2), *earliest = ARRAY(3), *latest = ARRAY(4);
     const void *code_cells = ARRAY(5), *day_cells = ARRAY(6);
     const uint8_t *wanted = ARRAY(7);
-    const int64_t *layout = ARRAY(8), held = layout[0], base = layout[1], blank = layout[2] ? 0 : -1;
+    const int64_t *layout = ARRAY(8), held = layout[0], base = layout[1];
     const Size room = SIZE('n'), known = SIZE('w');
     int32_t *restrict rows = ARRAY(9), *restrict owners = rows + room, *restrict codes = owners + room;
     int32_t *restrict days = codes + room;
@@ -54,12 +49,20 @@ ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_w
     return DONE;
 }
 
-FUNCTION(pick_rows, "qr qr qr qr qr Bc Bd ?w q3 i4n!") {
+FUNCTION(pick_rows, "qr qr qr qr qr Bc Bd ?w q2 i4n!") {
     const Size held = ((int64_t *)ARRAY(8))[0];
     CHECK(held > 0 && held <= INT32_MAX && SIZE('r') <= INT32_MAX && SIZE('w') > UINT16_MAX);
     const Size code_width = SIZE('c') / held, day_width = SIZE('d') / held;
     if (code_width == 2) return day_width == 2 ? pick_by(call, 2, 2) : pick_by(call, 2, day_width);
     return code_width == 4 ? pick_by(call, 4, day_width) : pick_by(call, code_width, day_width);
+}
+
+FUNCTION(count_cells, "Hc qn!") {
+    const uint16_t *cells = ARRAY(0);
+    int64_t *counts = ARRAY(1);
+    CHECK(SIZE('n') > UINT16_MAX);
+    for (Size i = 0; i < SIZE('c'); i++) counts[cells[i]]++;
+    return DONE;
 }
 
 FUNCTION(take_ranges, "Bc qr qr Bo!") {
