@@ -42,7 +42,8 @@ def path(request, monkeypatch):
 def small_pages(monkeypatch):
     monkeypatch.setattr(files, "_BATCH_ROWS", 50)
     monkeypatch.setattr(loader, "_ROW_BYTES", 1 << 20)
-    monkeypatch.setattr(tables, "PICKED_ROWS", 40)
+    monkeypatch.setattr(tables, "PICKED_ROWS", 20)
+    monkeypatch.setattr(tables, "_SCANNED_ROWS", 400)
     for name, value in {"RUN_ROWS": 120, "TEXT_ROWS": 5, "FAN_IN": 4, "_SAMPLED": 8}.items():
         monkeypatch.setattr(sorting, name, value)
 
@@ -80,7 +81,9 @@ def in_order(rows):
 
 @pytest.mark.parametrize("order", ["person", "day"])
 @pytest.mark.parametrize("seed", range(8))
-def test_rows_come_back_as_they_were_given(tmp_path, path, small_pages, order, seed):
+def test_rows_come_back_as_they_were_given(tmp_path, path, small_pages, monkeypatch, order, seed):
+    if seed % 2:
+        monkeypatch.setattr(tables, "PICKED_ROWS", 500)  # so that unlike pages are read together
     random = np.random.default_rng(seed)
     given = measurements(random, 1500).sort_by(order)
     given = given.append_column("id", pa.array(np.arange(len(given)) + random.choice([1, 2**62])))
@@ -133,12 +136,14 @@ def test_a_person_who_is_asked_for_twice_has_the_records_of_each_span(tmp_path, 
     assert sorted(found) == [(at, day) for at, days in enumerate(spans) for day in days]
 
 
-def test_a_few_rows_of_a_page_hold_no_room_for_the_rest(tmp_path):
+@pytest.mark.parametrize("people", [None, np.array([1])])
+def test_a_few_rows_of_a_page_hold_no_room_for_the_rest(tmp_path, people):
     database = cdm.Database().patient(1, (cdm.ULCER, 0), *((cdm.BLEED, day) for day in range(1000)))
     source, table = Source(path=str(database.write(tmp_path / "cdm"))), EVENTS["condition"]
     with opened(source, Allowance(), tmp_path / "spill") as (_, stored):
-        [picks] = stored.picks(table, wanted=stored.meanings(table).concept == cdm.ULCER)
-    assert len(picks.days) == 1 and picks.days.base.nbytes < 100
+        [picks] = stored.picks(table, people, stored.meanings(table).concept == cdm.ULCER)
+    assert len(picks.days) == 1
+    assert all((each if each.base is None else each.base).nbytes < 100 for each in picks[3:])
 
 
 def test_names_are_found_in_a_vocabulary_of_many_pages(tmp_path, small_pages):
@@ -184,6 +189,10 @@ def test_a_cohort_depends_on_no_order_of_rows_nor_size_of_pages(tmp_path, reques
     for rows in database.rows.values():
         draw.shuffle(rows)
     assert cdm.compiled(database, tmp_path, document).version == expected
+    for name, value in {"PICKED_ROWS": 300, "_FOCUS_PART": Allowance().memory_mb << 10}.items():
+        with monkeypatch.context() as patched:  # pages are read together; few of the exposed are kept
+            patched.setattr(tables, name, value)
+            assert cdm.compiled(database, tmp_path, document).version == expected
     monkeypatch.setattr(native, "kernels", None)
     assert cdm.compiled(database, tmp_path, document).version == expected
 

@@ -79,8 +79,11 @@ class Checksums:
                     return found
         raise Damaged(path)
 
-    def read(self, path: Path, offset: int, length: int, into: Bytes | None = None) -> Bytes:
-        """Reads and verifies a range of the file. Whole blocks go `into` an array with no copy."""
+    def read(self, path: Path, offset: int, length: int, into: Bytes | None = None, base: int = 0) -> Bytes:
+        """Reads and verifies a range of the file. Whole blocks go `into` an array with no copy.
+
+        If the checksums cover only a stretch of the file, `base` is where that begins.
+        """
         if length <= 0:
             return np.empty(0, np.uint8)
         first, last = offset // BLOCK_BYTES, -(-(offset + length) // BLOCK_BYTES)
@@ -90,7 +93,7 @@ class Checksums:
         size = min(last * BLOCK_BYTES, self.size) - start
         blocks = into if into is not None and size == length else np.empty(size, np.uint8)
         with opened(path) as file:
-            is_whole = os.preadv(file, [blocks.data], start) == len(blocks)
+            is_whole = os.preadv(file, [blocks.data], base + start) == len(blocks)
         if not is_whole or _sums(blocks.data) != self.blocks[first * _SUM_BYTES : last * _SUM_BYTES]:
             raise Damaged(path)
         wanted = blocks[offset - start : offset - start + length]

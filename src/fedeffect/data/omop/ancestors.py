@@ -42,7 +42,9 @@ def in_order(runs: Sequence[Run]) -> Run:
 
 def by_row(run: Run, rows: range) -> Iterator[tuple[Whole, Entries]]:
     """A run that is `in_order`, in pieces, as `with_ancestors` takes them."""
-    starts = np.append(0, run.lengths.cumsum())[np.searchsorted(run.rows, np.arange(rows.start, rows.stop + 1))]
+    starts = np.append(0, run.lengths.cumsum())[
+        np.searchsorted(run.rows, np.arange(rows.start, rows.stop + 1))
+    ]
     for piece in pieces_of(starts, _BATCH_RECORDS):
         own = starts[piece.start : piece.stop + 1]
         yield own - own[0], run.entries[own[0] : own[-1]]
@@ -70,7 +72,7 @@ class Histories:
         self._spilt: list[Iterator[Run]] = []
 
     def noted(self, rows: Whole, lengths: Whole, entries: Entries) -> Run:
-        """So many entries for each row, whose places are among the store's `concepts`. Safe for any thread."""
+        """So many entries for each row, with places among the store's `concepts`. Safe for any thread."""
         self._is_held.put(entries >> WINDOW_BITS, True)
         return Run(rows[lengths > 0], lengths[lengths > 0], entries.copy())
 
@@ -103,7 +105,9 @@ class Histories:
         last = self._taken()
         held = self._parts(last.rows, last.lengths, lambda at, stop: last.entries[at:stop])
         for first, *runs in zip(range(0, self._rows, _RUN_ROWS), held, *self._spilt, strict=True):
-            yield from by_row(in_order(runs) if self._spilt else runs[0], range(self._rows)[first : first + _RUN_ROWS])
+            yield from by_row(
+                in_order(runs) if self._spilt else runs[0], range(self._rows)[first : first + _RUN_ROWS]
+            )
 
     def write(self, left_out: Whole, folder: Path) -> None:
         """No concept that is `left_out` counts as an ancestor."""
@@ -111,7 +115,9 @@ class Histories:
         lengths = [np.zeros(1, np.int64)]
 
         def entries() -> Iterator[Entries]:
-            for starts, batch in self._engine.ahead(lambda own: with_ancestors(*own, ancestry), self._pieces()):
+            for starts, batch in self._engine.ahead(
+                lambda own: with_ancestors(*own, ancestry), self._pieces()
+            ):
                 lengths.append(np.diff(starts))
                 yield batch
 

@@ -1,6 +1,7 @@
-"""Columns of whole numbers on disk, in blocks so small that one patient's cells can be read and checked alone.
+"""Columns on disk, in blocks so small that one patient's cells can be read and checked alone.
 
 Each block ends with its checksum, which also covers its place and the hash of its whole column.
+A reading raises `Damaged`.
 """
 
 import os
@@ -13,7 +14,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from fedeffect.data.omop.arrays import Whole, ranges
+from fedeffect.data.omop.arrays import Places, Whole, ranges
 from fedeffect.exact import native
 from fedeffect.support import checked
 
@@ -70,44 +71,68 @@ def read(
     origin: int = 0,
     blank: int = 0,
 ) -> tuple[NDArray[Any], NDArray[np.bool_] | None]:
-    """The values, less `origin`, in some ranges of rows or in all, as if the columns were one. Raises `Damaged`.
+    """The values, less `origin`, in some ranges of rows or in all, as if the columns were one.
 
     With no `lengths`, each range is one row. It also gives which rows are filled, if they are read as whole
     words and any may be blank.
     """
-    edges = np.cumsum([0, *(each.rows for each in columns)])
+    layout = _layout(columns, origin)
     if firsts is None:
-        firsts, lengths = edges[:1], edges[-1:]
+        firsts, lengths = np.array([[0], [sum(each.rows for each in columns)]])
     lengths = np.ones(len(firsts), np.int64) if lengths is None else lengths
     values = np.empty(lengths.sum(), kind)
     is_told = values.itemsize == 8 and any(each.has_blanks for each in columns)
     filled = np.empty(len(values) * is_told, bool)
-    listed = [each.words or Column(0) for each in columns]
-    words = read(path, listed)[0] if any(each.rows for each in listed) else edges[:0]
-    word_edges = np.cumsum([0, *(each.rows for each in listed)])
+    listed = [each.words for each in columns if each.words]
+    words = read(path, listed)[0] if listed else np.zeros(0, np.int64)
     with checked.opened(path) as file:
         if native.kernels:
-            layout = [
-                (first, each.rows, each.at, each.seed, each.width, each.base - origin, each.step, each.has_blanks, *own)
-                for each, first, *own in zip(columns, edges, word_edges, word_edges[1:], strict=False)
-            ]
-            given = np.array([file, blank, values.itemsize]), np.array(layout, np.int64).reshape(-1, 10), words
-            fault = native.kernels.read_cells(
-                *given, *native.dense(np.asarray(firsts, np.int64), lengths), values.view(np.uint8), filled
+            given = (
+                np.array([file, blank, values.itemsize]),
+                layout,
+                words,
+                np.asarray(firsts, np.int64),
+                lengths,
             )
-            if fault:
-                raise checked.Damaged(path) if fault == _DAMAGED else OSError(fault, os.strerror(fault))
+            _check(path, native.kernels.read_cells(*native.dense(*given), values.view(np.uint8), filled))
         else:
             rows = ranges(firsts, lengths)
-            for column, first, word in zip(columns, edges, word_edges, strict=False):
-                at = np.flatnonzero((rows >= first) & (rows < first + column.rows))
-                if len(at):
+            for column, (first, *_, word, _) in zip(columns, layout, strict=True):
+                if len(at := np.flatnonzero((rows >= first) & (rows < first + column.rows))):
                     cells = _cells(path, file, column)[rows[at] - first]
                     found = words[word + cells] if column.words else cells + np.int64(column.base - origin)
                     is_filled = (cells != 0) | (not column.has_blanks)
                     values[at] = np.where(is_filled, found + column.step * (rows[at] - first), blank)
-                    filled[at[: len(filled)]] = is_filled[: len(filled)]
+                    if is_told:
+                        filled[at] = is_filled
     return values, filled if is_told else None
+
+
+def find(path: Path, columns: Sequence[Column], wanted: NDArray[np.bool_]) -> Places:
+    """The rows whose cells are wanted, and those cells. Each has two or four bytes, and no base."""
+    if not native.kernels:
+        cells, _ = read(path, columns)
+        return np.array([rows := np.flatnonzero(wanted[cells]), cells[rows]], np.int32)
+    found = np.empty((2, sum(each.rows for each in columns)), np.int32)
+    with checked.opened(path) as file:
+        _check(path, native.kernels.find_cells(count := np.array([file]), _layout(columns), wanted, found))
+    return found[:, : count[0]].copy()
+
+
+def _layout(columns: Sequence[Column], origin: int = 0) -> Whole:
+    """As the kernels take it."""
+    found, first, word = [], 0, 0
+    for each in columns:
+        stop = word + (each.words.rows if each.words else 0)
+        where = first, each.rows, each.at, each.seed, each.width
+        found.append((*where, each.base - origin, each.step, each.has_blanks, word, stop))
+        first, word = first + each.rows, stop
+    return np.array(found, np.int64).reshape(-1, 10)
+
+
+def _check(path: Path, fault: int) -> None:
+    if fault:
+        raise checked.Damaged(path) if fault == _DAMAGED else OSError(fault, os.strerror(fault))
 
 
 def _cells(path: Path, file: int, column: Column) -> Whole:

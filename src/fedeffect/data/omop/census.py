@@ -10,7 +10,7 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.arrays import Places, Whole, is_among, ranges, run_starts
 from fedeffect.data.omop.pages import NO_DAY
 from fedeffect.data.omop.standard import calendar_of
-from fedeffect.data.omop.tables import KEYLESS, Tables
+from fedeffect.data.omop.tables import Picks, Tables
 from fedeffect.exact import native
 from fedeffect.exact.message import sha256
 from fedeffect.study.omop.domains import DOMAINS, Domain
@@ -18,7 +18,6 @@ from fedeffect.study.omop.domains import DOMAINS, Domain
 DEATHS = -1
 """The place at which the table of deaths is counted."""
 _STRAY_SHARE, _STRAY_PATIENTS = 0.02, 20
-_PAGES = 8  # that begin among the people who are counted at a time
 _MOST_KEPT = 50_000  # tallies
 
 
@@ -39,6 +38,18 @@ class Tally(NamedTuple):
         """A hospital may withhold some people whole. Their ids are then about as common among any records."""
         withheld = self.patients * (2 * like.strangers + 3) / max(like.patients, 1)
         return self.nameless + max(self.strangers - withheld, 0)
+
+
+class _Records(NamedTuple):
+    ids: Whole  # in rising order; none if the records have none
+    meanings: Places  # among those of all tables
+    faults: NDArray[np.uint8]  # bits: dated, undated, resultless
+
+    def part(self, at: slice) -> "_Records":
+        return _Records(self.ids[at], self.meanings[at], self.faults[at])
+
+
+_NONE = _Records(np.zeros(0, np.int64), np.zeros(0, np.int32), np.zeros(0, np.uint8))
 
 
 def take_census(tables: Tables, sets: Mapping[int, Whole], domains: Sequence[Domain]) -> dict[int, Tally]:
@@ -64,34 +75,33 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
     counts, holders = zip(*(_holders(tables, table, sets) for table in sources), strict=True)
     bases = np.cumsum([0, *map(len, counts)]).tolist()
     holding = np.append(0, np.concatenate(counts).cumsum()), np.concatenate(holders)
-    may_be_undated = [
-        calendar.is_undated(tables.store.arrays(f"{each.name}.days")[0]).any() for each in sources
-    ]
-    read = (table for table, count in zip(sources, counts, strict=True) if count.any())
-    firsts = sorted(page.span[0] for table in read for page in tables.pages(table) if page.span)
-    edges = [*firsts[::_PAGES], 2**63]
 
-    def of_span(span: range) -> _Sums:
-        sums, found, stops = _Sums(*holding, len(sets)), [], [0]
-        for table, count, base, needs_days in zip(sources, counts, bases, may_be_undated, strict=False):
-            stops.append(stops[-1])
-            for picks in tables.picks(table, span, count > 0, needs_days=bool(needs_days)):
-                faults = np.ones(len(picks.rows), np.uint8)
-                if needs_days:
-                    faults[:] = (picks.days != NO_DAY) | calendar.is_undated(picks.days) << 1
-                if "result" in table.fields:
-                    faults[picks.whole("result") == 0] |= 4
-                ids = np.zeros(len(faults), np.int64) if picks.keys is None else picks.keys.take(picks.owners)
-                found.append((ids, picks.meanings + base, faults))
-                stops[-1] += len(ids)
-        if found:
-            ids, meanings, faults = map(np.concatenate, zip(*found, strict=True))
-            known = people[people.searchsorted(span.start) :]
-            sums.add(ids, meanings, faults, np.array(stops), known, span is KEYLESS)
+    def records(table: cdm.CdmTable, count: Whole, base: int) -> Iterator[_Records]:
+        needs_days = count.any() and tables.has_rows(table)
+        needs_days = needs_days and calendar.is_undated(tables.store.arrays(f"{table.name}.days")[0]).any()
+
+        def judged(picks: Picks) -> _Records:
+            faults = np.ones(len(picks.rows), np.uint8)
+            if needs_days:
+                faults[:] = (picks.days != NO_DAY) | calendar.is_undated(picks.days) << 1
+            if "result" in table.fields:
+                faults[picks.whole("result") == 0] |= 4
+            ids = np.zeros(0, np.int64) if picks.keys is None else picks.keys.take(picks.owners)
+            return _Records(ids, picks.meanings + base, faults)
+
+        return tables.each(judged, table, None, count > 0, needs_days=bool(needs_days))
+
+    def tallied(found: list[_Records]) -> _Sums:
+        sums, (ids, meanings, faults) = _Sums(*holding, len(sets)), _joined(found)
+        edges = np.cumsum([0, *(len(each.faults) for each in found)])
+        if len(ids):
+            sums.add(ids, meanings, faults, edges, people[people.searchsorted(ids.min()) :], False)
+        else:
+            sums.add(np.zeros(len(faults), np.int64), meanings, faults, edges, people, True)
         return sums
 
-    sums = of_span(KEYLESS)
-    for each in tables.engine.ahead(of_span, map(range, edges, edges[1:])):
+    sums = _Sums(*holding, len(sets))
+    for each in tables.engine.ahead(tallied, _together([*map(records, sources, counts, bases)])):
         sums.held += each.held
         sums.totals += each.totals
     sums.totals[:, 2:4] //= 1000
@@ -102,6 +112,30 @@ def _counted(tables: Tables, sets: list[Whole | None], domains: Sequence[Domain]
             if patients[at]
         }
         yield Tally(tuple(by_domain), _homes(by_domain), tuple(by_domain.values()), *rest)
+
+
+def _together(streams: list[Iterator[_Records]]) -> Iterator[list[_Records]]:
+    """Each table's records of the same people, some people at a time. Those with no id come last."""
+    held, keyless = [_NONE] * len(streams), [[_NONE] for _ in streams]
+    reached = dict.fromkeys(range(len(streams)), -(2**63))
+    while reached:
+        at = min(reached, key=reached.__getitem__)
+        if (more := next(streams[at], None)) is None:
+            del reached[at]
+        elif len(more.ids):
+            held[at], reached[at] = _joined([held[at], more]), more.ids[-1]
+        else:
+            keyless[at].append(more)
+        cuts = [each.ids.searchsorted(min(reached.values())) if reached else len(each.ids) for each in held]
+        if any(cuts):
+            yield [own.part(slice(cut)) for own, cut in zip(held, cuts, strict=True)]
+            held = [own.part(slice(cut, None)) for own, cut in zip(held, cuts, strict=True)]
+    if any(own[1:] for own in keyless):
+        yield [*map(_joined, keyless)]
+
+
+def _joined(given: list[_Records]) -> _Records:
+    return _Records(*map(np.concatenate, zip(*given, strict=True)))
 
 
 class _Sums:
@@ -120,7 +154,7 @@ class _Sums:
         people: Whole,
         is_keyless: bool,
     ) -> None:
-        """Each table's records lie between two `edges`. Faults are bits: dated, undated, resultless."""
+        """Each table's records lie between two `edges`."""
         if native.kernels and not is_keyless:
             given = ids, meanings, faults, edges, people, self._firsts, self._holders
             native.kernels.tally_sets(*native.dense(*given), self.held, self.totals)

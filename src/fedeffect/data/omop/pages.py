@@ -188,6 +188,17 @@ class Stretch(NamedTuple):
     def days(self, rows: Places) -> Places:
         return blocks.read(self.path, self.columns("day"), rows, kind=np.int32, blank=NO_DAY)[0]
 
+    def find(self, wanted: NDArray[np.bool_]) -> tuple[Whole, Places, Places, Places]:
+        """The keys that have a wanted code. Then those rows, their owners among these keys, and codes."""
+        rows, codes = blocks.find(self.path, self.columns(CODE), wanted)
+        sizes, _ = blocks.read(self.path, self.columns("sizes"), kind=np.uint32)
+        if native.kernels:
+            owners, own = np.empty_like(rows), np.empty(len(rows), np.int64)
+            own = own[: native.kernels.find_owners(sizes, rows, owners, own)]
+        else:
+            own, owners = np.unique(sizes.cumsum().searchsorted(rows, "right"), return_inverse=True)
+        return self.whole("keys", own)[0], rows, owners.astype(np.int32, copy=False), codes
+
     def count_days(self) -> Whole:
         """Its days, and the rows of each."""
         cells, origin = self.narrow("day")

@@ -161,7 +161,9 @@ class Writer:
         stretch, own = Stretch(path, [page]), np.array([[first], [stop - first]])
         keys, sizes = (stretch.whole(name, *own)[0] for name in ("keys", "sizes"))
         kinds, rows = {CODE: pa.int32(), **fields.types(self.table)}, np.array([[first_row], [sizes.sum()]])
-        columns = {name: stretch.values(name, kind, *rows) for name, kind in kinds.items() if name in page.columns}
+        columns = {
+            name: stretch.values(name, kind, *rows) for name, kind in kinds.items() if name in page.columns
+        }
         if key := self.table.key:
             columns[key] = np.repeat(keys, sizes) if page.span else pa.nulls(page.rows, pa.int64())
         return pa.table(columns)

@@ -131,7 +131,9 @@ def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole
                 if access.barred:
                     is_seen[places[picks.meanings]] = True
         for piece in by_row(in_order(runs), range(len(own))):
-            patients += np.bincount(with_ancestors(*piece, ancestry)[1] >> WINDOW_BITS, minlength=len(patients))
+            patients += np.bincount(
+                with_ancestors(*piece, ancestry)[1] >> WINDOW_BITS, minlength=len(patients)
+            )
         return patients
 
     counts = tables.engine.ahead(count, np.split(people, range(_TOGETHER, len(people), _TOGETHER)))

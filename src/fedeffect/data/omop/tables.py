@@ -1,7 +1,7 @@
 """A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -21,8 +21,8 @@ from fedeffect.data.omop.store import Page, Store
 PICKED_ROWS = 1 << 20
 """About so many are read and looked at together. With fewer, threads would wait for the interpreter."""
 _MOST_PAGES = 64  # whose keys are read together
-KEYLESS = range(0)
-"""In place of keys, it asks for the rows that have none."""
+_SCANNED_ROWS = 1 << 24  # at most, whose codes are searched together
+_PROBED_ROWS = 1 << 14  # which show what share of the rows a search will find
 _COPIED_ROWS = 1 << 18
 _FOCUS_PART = 4  # of the engine's memory
 _names = count()
@@ -124,7 +124,7 @@ class Tables:
         self,
         work: Callable[[Picks], T],
         table: CdmTable,
-        keys: Whole | range | None = None,
+        keys: Whole | None = None,
         wanted: Flags | None = None,
         days: tuple[Whole, Whole] | None = None,
         *,
@@ -142,13 +142,12 @@ class Tables:
         if has_several := codes[-1] < len(codes) - 1:
             firsts = np.append(run_starts(codes), len(codes))
         by_code[codes[wanted]] = True
-        is_scan = not isinstance(keys, np.ndarray)
-        has_days = needs_days and (not is_scan or wanted.all())
+        path, given = self.store.folder / table.name, self.pages(table) if wanted.any() else []
 
         def pieces() -> Iterator[tuple[Excerpt, Whole, Whole]]:
-            for excerpt in self._excerpts_of(table, keys, has_days) if wanted.any() else ():
+            for excerpt in self._excerpts_of(table, given, keys, needs_days):
                 places = own = np.arange(len(excerpt.keys))
-                if isinstance(keys, np.ndarray):
+                if keys is not None:
                     places, own = _matched(keys, excerpt.keys)
                 sizes = np.append(0, np.diff(excerpt.starts)[own].cumsum())
                 yield from ((excerpt, places[at], own[at]) for at in pieces_of(sizes, 2 * PICKED_ROWS))
@@ -156,10 +155,14 @@ class Tables:
         def of_piece(piece: tuple[Excerpt, Whole, Whole]) -> list[T]:
             excerpt, at, own = piece
             ends = (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
-            owners = excerpt.keys[own] if excerpt.stretch.pages[0].span else None
-            picks = Picks(excerpt.stretch, owners, at, *excerpt.pick(own, by_code, *ends))
-            if needs_days and not has_days:
-                picks = picks._replace(days=excerpt.stretch.days(picks.rows))
+            return worked(Picks(excerpt.stretch, excerpt.keys[own], at, *excerpt.pick(own, by_code, *ends)))
+
+        def searched(own: list[Page]) -> list[T]:
+            held, rows, *found = (stretch := Stretch(path, own)).find(by_code)
+            dates = stretch.days(rows) if needs_days else np.full_like(rows, pages.NO_DAY)
+            return worked(Picks(stretch, held, np.arange(len(held)), rows, found[0], found[1], dates))
+
+        def worked(picks: Picks) -> list[T]:
             if has_several:
                 own = firsts[picks.meanings]
                 counts = firsts[picks.meanings + 1] - own
@@ -167,24 +170,33 @@ class Tables:
                 is_wanted = wanted[meanings]
                 picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
                 picks = picks._replace(meanings=meanings[is_wanted])
+            picks = picks if picks.stretch.pages[0].span else picks._replace(keys=None)
             return [work(picks)] if len(picks.rows) else []
 
-        for found in self.engine.ahead(of_piece, pieces()):
-            yield from found
+        if keys is None and given and not wanted.all():
+            probed = given[len(given) // 2]
+            cells, _ = Stretch(path, [probed]).whole(pages.CODE, np.arange(min(probed.rows, _PROBED_ROWS)))
+            share = max(4 * by_code[cells].mean(), PICKED_ROWS / _SCANNED_ROWS)
+            found = self.engine.ahead(searched, _stretches(table, given, None, min(share, 1)))
+        else:
+            found = self.engine.ahead(of_piece, pieces())
+        return chain.from_iterable(found)
 
-    def _excerpts_of(self, table: CdmTable, keys: Whole | range | None, has_days: bool) -> Iterator[Excerpt]:
+    def _excerpts_of(
+        self, table: CdmTable, given: list[Page], keys: Whole | None, has_days: bool
+    ) -> Iterator[Excerpt]:
         path = self.store.folder / table.name
-        is_focused = table.is_coded and isinstance(keys, np.ndarray) and is_among(keys, self._focus).all()
+        is_focused = table.is_coded and keys is not None and is_among(keys, self._focus).all()
 
         def read(own: list[Page]) -> Excerpt:
             if not (is_focused and ((path, id(own[0])) in self._excerpts or self._room > 0)):
-                return _excerpt(Stretch(path, own), keys if own[0].span else None, has_days)
+                return _excerpt(Stretch(path, own), keys, has_days)
             if (excerpt := self._excerpts.get((path, id(own[0])))) is None:
                 excerpt = self._excerpts[path, id(own[0])] = _excerpt(Stretch(path, own), self._focus, True)
                 self._room -= sum(each.nbytes for each in excerpt[1:-1])
             return excerpt
 
-        stretches = _stretches(table, self.pages(table), self._focus if is_focused else keys)
+        stretches = _stretches(table, given, self._focus if is_focused else keys)
         is_held = is_focused and all((path, id(own[0])) in self._excerpts for own in stretches)
         return (map if is_held else self.engine.ahead)(read, stretches)
 
@@ -238,7 +250,9 @@ class Tables:
             return pa.table([column(picks, name) for name in schema.names], schema=schema)
 
         needs_days = "day" in schema.names
-        return self.copied(schema, self.each(batch, table, keys, wanted, as_stored=as_stored, needs_days=needs_days))
+        return self.copied(
+            schema, self.each(batch, table, keys, wanted, as_stored=as_stored, needs_days=needs_days)
+        )
 
     def copied(self, schema: Any, batches: Iterable[Any]) -> str:
         """The name of a new table of the engine's, with those rows of Arrow's."""
@@ -259,16 +273,15 @@ class Tables:
         return found[run_starts(found)]
 
 
-def _stretches(table: CdmTable, given: list[Page], keys: Whole | range | None) -> list[list[Page]]:
-    """The pages that may hold those keys, in runs whose keys rise. Each has enough to be worth a reading."""
-    if keys is KEYLESS:
-        return [[page] for page in given if not page.span]
+def _stretches(table: CdmTable, given: list[Page], keys: Whole | None, share: float = 1) -> list[list[Page]]:
+    """The pages that may hold those keys, in runs whose keys rise. That `share` of their rows is needed."""
     keyed = [page for page in given if page.span]
     firsts, lasts = np.array([page.span for page in keyed], np.int64).reshape(-1, 2).T
-    if isinstance(keys, np.ndarray):
-        shares = (keys.searchsorted(lasts, "right") - keys.searchsorted(firsts)) / [each.keys for each in keyed]
-    else:
-        shares = firsts == firsts if keys is None else (firsts <= keys[-1]) & (lasts >= keys[0])
+    shares = np.full(len(keyed), share)
+    if keys is not None:
+        shares = (keys.searchsorted(lasts, "right") - keys.searchsorted(firsts)) / [
+            each.keys for each in keyed
+        ]
     found, rows, most = list[list[Page]](), 0.0, 1 if has_text(table) else _MOST_PAGES
     for at in np.flatnonzero(shares).tolist():
         page, last = keyed[at], found[-1][-1].span if found else None
@@ -276,23 +289,19 @@ def _stretches(table: CdmTable, given: list[Page], keys: Whole | range | None) -
             found.append([])
             rows = 0
         found[-1].append(page)
-        rows += shares[at] * page.rows
-    return found + (_stretches(table, given, KEYLESS) if keys is None else [])
+        rows += shares[at] * page.rows + page.keys
+    return found + [[page] for page in given if keys is None and not page.span]
 
 
-def _excerpt(stretch: Stretch, asked: Whole | range | None, has_days: bool) -> Excerpt:
+def _excerpt(stretch: Stretch, asked: Whole | None, has_days: bool) -> Excerpt:
     keys, starts = stretch.keys()
-    if isinstance(asked, np.ndarray):
+    origins, rows = starts, list[Whole]()
+    if asked is not None:
         own = _matched(asked, keys)[1]
         own = own[run_starts(own)]
         keys, origins = keys[own], starts[own]
-        rows = origins, starts[own + 1] - origins
+        rows = [origins, starts[own + 1] - origins]
         starts = np.append(0, rows[1].cumsum())
-    else:
-        first, stop = (keys.searchsorted(asked[0]), keys.searchsorted(asked[-1], "right")) if asked else (0, len(keys))
-        keys, origins = keys[first:stop], starts[first : stop + 1]
-        starts = origins - origins[0]
-        rows = origins[:1], starts[-1:]
     codes, _ = stretch.narrow(pages.CODE, *rows)
     return Excerpt(stretch, keys, starts, origins, codes, *stretch.narrow("day" if has_days else "", *rows))
 

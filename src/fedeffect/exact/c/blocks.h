@@ -19,6 +19,13 @@ typedef struct {
     uint64_t words[BLOCK_WORDS], checksum;
 } Sealed;
 
+ALWAYS_INLINE uint32_t cell_at(const void *cells, const Size width, Size row) {
+    return width == 2   ? ((const uint16_t *)cells)[row]
+           : width == 4 ? ((const uint32_t *)cells)[row]
+           : width == 1 ? ((const uint8_t *)cells)[row]
+                        : 0;
+}
+
 static uint64_t checksum_of(const Sealed *block, uint64_t place, uint64_t seed) {
     const uint64_t odd = 0x9E3779B97F4A7C15u;
     uint64_t sum = place * odd + seed;
@@ -79,54 +86,73 @@ static int64_t read_ahead(const Layout *column, int64_t row, const int64_t *firs
     return stop < limit ? stop : limit;
 }
 
-/* It takes the file, the value of a blank and the width of a value. It gives 0, DAMAGED or the system's error. */
-FUNCTION(read_cells, "q3 qpl qw qr qr Bo! ?f!") {
-    static const Sealed zeros;
-    const int64_t *given = ARRAY(0), *words = ARRAY(2), *firsts = ARRAY(3), *lengths = ARRAY(4), value_width = given[2];
-    const Layout *columns = ARRAY(1), *column = columns, *held = NULL;
-    uint8_t *values = ARRAY(5), *filled = SIZE('f') ? ARRAY(6) : NULL, is_checked[READ_BLOCKS];
+typedef struct {
+    int file, fault; /* which is 0, DAMAGED or the system's error */
+    const Layout *held;
+    int64_t first, stop;
+    uint8_t is_checked[READ_BLOCKS];
     Sealed blocks[READ_BLOCKS];
-    int64_t rows = 0, total = 0, held_first = 0, held_stop = 0;
-    CHECK(SIZE('l') * 8 == sizeof *columns && IS_BELOW(value_width - 1, 8) && !(value_width & (value_width - 1)));
-    CHECK((uintptr_t)values % value_width == 0);
-    for (const Layout *each = columns; each < columns + SIZE('p'); rows += each++->rows) {
-        CHECK(each->first == rows && IS_BELOW(each->rows, 1ll << 40) && IS_BELOW(each->width, 9));
-        CHECK(!(each->width & (each->width - 1)) && IS_BELOW(each->stop_word, SIZE('w') + 1));
-        CHECK(IS_BELOW(each->first_word, each->stop_word + 1));
-        CHECK(value_width == 8 || (!each->step && each->first_word == each->stop_word));
+} Reader;
+
+/* The cells from that row to the end of its block, or NULL on a fault. The ranges are those still to be read. */
+ALWAYS_INLINE const void *cells_at(Reader *reader, const Layout *column, int64_t row, const int64_t *firsts,
+                                   const int64_t *lengths, Size count) {
+    static const Sealed zeros;
+    const int64_t place = row * column->width / BLOCK_BYTES;
+    if (!column->width) return &zeros;
+    if (column != reader->held || place < reader->first || place >= reader->stop) {
+        reader->held = column, reader->first = place, reader->stop = read_ahead(column, row, firsts, lengths, count);
+        const ssize_t size = (reader->stop - place) * sizeof(Sealed);
+        ssize_t got;
+        do got = pread(reader->file, reader->blocks, size, column->at + place * sizeof(Sealed));
+        while (got < 0 && errno == EINTR);
+        if (got != size) return reader->fault = got < 0 ? errno : DAMAGED, NULL;
+        memset(reader->is_checked, 0, READ_BLOCKS);
     }
+    const Sealed *block = reader->blocks + (place - reader->first);
+    if (!reader->is_checked[place - reader->first] && block->checksum != checksum_of(block, place, column->seed))
+        return reader->fault = DAMAGED, NULL;
+    reader->is_checked[place - reader->first] = 1;
+    return (const char *)block + row * column->width % BLOCK_BYTES;
+}
+
+/* -1 if the layout is not sound. */
+static int64_t rows_of(const Layout *columns, Size count, Size words) {
+    int64_t rows = 0;
+    for (const Layout *each = columns; each < columns + count; rows += each++->rows)
+        if (each->first != rows || !IS_BELOW(each->rows, 1ll << 40) || !IS_BELOW(each->width, 9) ||
+            each->width & (each->width - 1) || !IS_BELOW(each->stop_word, words + 1) ||
+            !IS_BELOW(each->first_word, each->stop_word + 1))
+            return -1;
+    return rows;
+}
+
+/* It takes the file, the value of a blank and the width of a value. It gives the reader's fault. */
+FUNCTION(read_cells, "q3 qpl qw qr qr Bo! ?f!") {
+    const int64_t *given = ARRAY(0), *words = ARRAY(2), *firsts = ARRAY(3), *lengths = ARRAY(4), value_width = given[2];
+    const Layout *column = ARRAY(1);
+    uint8_t *values = ARRAY(5), *filled = SIZE('f') ? ARRAY(6) : NULL;
+    CHECK(SIZE('l') * 8 == sizeof *column && IS_BELOW(value_width - 1, 8) && !(value_width & (value_width - 1)));
+    int64_t rows = rows_of(column, SIZE('p'), SIZE('w')), total = 0;
+    CHECK(rows >= 0 && (uintptr_t)values % value_width == 0);
     for (Size i = 0; i < SIZE('r'); total += lengths[i++])
         CHECK(IS_BELOW(firsts[i], rows + 1) && IS_BELOW(lengths[i], rows - firsts[i] + 1));
-    CHECK(total * value_width == SIZE('o') && (!filled || (SIZE('f') == total && value_width == 8)));
+    CHECK(total * value_width == SIZE('o') && (!filled || SIZE('f') == total));
+    Reader reader;
+    reader.file = given[0], reader.held = NULL;
     for (Size i = 0; i < SIZE('r'); i++)
         for (int64_t next = firsts[i], stop = next + lengths[i], count; next < stop; next += count) {
             while (next < column->first) column--;
             while (next >= column->first + column->rows) column++;
-            const int64_t row = next - column->first, place = row * column->width / BLOCK_BYTES;
-            const int64_t offset = row * column->width % BLOCK_BYTES, listed = column->stop_word - column->first_word;
-            const Sealed *block = &zeros;
-            if (column->width) {
-                if (column != held || place < held_first || place >= held_stop) {
-                    held = column, held_first = place;
-                    held_stop = read_ahead(column, row, firsts + i, lengths + i, SIZE('r') - i);
-                    const ssize_t size = (held_stop - place) * sizeof *blocks;
-                    ssize_t got;
-                    do got = pread(given[0], blocks, size, column->at + place * sizeof *blocks);
-                    while (got < 0 && errno == EINTR);
-                    if (got != size) return call->result = got < 0 ? errno : DAMAGED, DONE;
-                    memset(is_checked, 0, sizeof is_checked);
-                }
-                block = blocks + (place - held_first);
-                if (!is_checked[place - held_first] && block->checksum != checksum_of(block, place, column->seed))
-                    return call->result = DAMAGED, DONE;
-                is_checked[place - held_first] = 1;
-            }
-            count = (BLOCK_BYTES - offset) >> __builtin_ctzll(column->width ? column->width : 1);
+            const int64_t row = next - column->first, listed = column->stop_word - column->first_word;
+            const void *cells = cells_at(&reader, column, row, firsts + i, lengths + i, SIZE('r') - i);
+            if (!cells) return call->result = reader.fault, DONE;
+            count = (BLOCK_BYTES - row * column->width % BLOCK_BYTES) >> __builtin_ctzll(column->width | 8);
             count = stop - next < count ? stop - next : count;
             count = column->rows - row < count ? column->rows - row : count;
-            const void *cells = (const char *)block + offset;
             if (filled || listed || column->step) {
                 uint64_t *own = (uint64_t *)values;
+                CHECK(value_width == 8);
                 decode_cells(cells, column->width, count, 0, 1, 0, own, 8);
                 for (Size at = 0; at < count; at++) {
                     const int is_filled = own[at] || !column->has_blanks;
@@ -139,5 +165,45 @@ FUNCTION(read_cells, "q3 qpl qw qr qr Bo! ?f!") {
                 decode_cells(cells, column->width, count, column->base, !column->has_blanks, given[1], values, value_width);
             values += count * value_width;
         }
+    return DONE;
+}
+
+/* Which of 64 cells are wanted. A cell of two bytes needs no check. */
+ALWAYS_INLINE uint64_t marks_of(const void *cells, const Size width, const uint8_t *wanted, Size known) {
+    uint64_t marks = 0;
+#pragma GCC unroll 16
+    for (int at = 0; at < 64; at += 4) {
+#define WANTED(i) (cell_at(cells, width, at + i) < known || width == 2 ? wanted[cell_at(cells, width, at + i)] : 0)
+        marks |= (uint64_t)(WANTED(0) + 2 * WANTED(1) + 4 * (WANTED(2) + 2 * WANTED(3))) << at;
+    }
+    return marks;
+}
+
+/* It takes the file, and leaves in its place how many rows it found. It gives the reader's fault. */
+FUNCTION(find_cells, "q1! qpl ?w i2n!") {
+    const Layout *columns = ARRAY(1);
+    const uint8_t *wanted = ARRAY(2);
+    int32_t *restrict rows = ARRAY(3), *restrict found = rows + SIZE('n');
+    CHECK(SIZE('l') * 8 == sizeof *columns && SIZE('w') > UINT16_MAX && SIZE('n') <= INT32_MAX);
+    CHECK(rows_of(columns, SIZE('p'), 0) == SIZE('n'));
+    Reader reader;
+    reader.file = *(int64_t *)ARRAY(0), reader.held = NULL;
+    Size count = 0;
+    for (const Layout *column = columns; column < columns + SIZE('p'); column++) {
+        const Size width = column->width, known = SIZE('w');
+        const char *cells = NULL;
+        CHECK(width == 2 || width == 4);
+        for (int64_t row = 0; row < column->rows; row += 64, cells += 64 * width) {
+            if (row * width % BLOCK_BYTES == 0 && !(cells = cells_at(&reader, column, row, &column->first, &column->rows, 1)))
+                return call->result = reader.fault, DONE;
+            uint64_t marks = width == 2 ? marks_of(cells, 2, wanted, known) : marks_of(cells, 4, wanted, known);
+            if (column->rows - row < 64) marks &= (1ull << (column->rows - row)) - 1;
+            for (; marks; marks &= marks - 1, count++) {
+                rows[count] = column->first + row + __builtin_ctzll(marks);
+                found[count] = cell_at(cells, width, __builtin_ctzll(marks));
+            }
+        }
+    }
+    *(int64_t *)ARRAY(0) = count;
     return DONE;
 }

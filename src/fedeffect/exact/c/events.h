@@ -1,12 +1,5 @@
 /* Passes over the records in a site's store. Each is defined by the function in data/omop that calls it, and
  * checks each index as it is used. A cell has 0 to 4 bytes. */
-ALWAYS_INLINE uint32_t cell_at(const void *cells, const Size width, Size row) {
-    return width == 2   ? ((const uint16_t *)cells)[row]
-           : width == 4 ? ((const uint32_t *)cells)[row]
-           : width == 1 ? ((const uint8_t *)cells)[row]
-                        : 0;
-}
-
 #define DAY_AT(row) (cell_at(day_cells, day_width, row) ? cell_at(day_cells, day_width, row) + base : INT32_MIN)
 
 ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_width) {
@@ -55,6 +48,22 @@ FUNCTION(pick_rows, "qr qr qr qr qr Bc Bd ?w q2 i4n!") {
     const Size code_width = SIZE('c') / held, day_width = SIZE('d') / held;
     if (code_width == 2) return day_width == 2 ? pick_by(call, 2, 2) : pick_by(call, 2, day_width);
     return code_width == 4 ? pick_by(call, 4, day_width) : pick_by(call, code_width, day_width);
+}
+
+/* Gives how many keys own any of the rows, which rise. */
+FUNCTION(find_owners, "Ik in in! qn!") {
+    const uint32_t *sizes = ARRAY(0);
+    const int32_t *rows = ARRAY(1);
+    int32_t *restrict owners = ARRAY(2);
+    int64_t *restrict keys = ARRAY(3), key = -1, stop = 0, count = 0;
+    for (Size i = 0; i < SIZE('n'); i++) {
+        count += rows[i] >= stop;
+        for (; rows[i] >= stop; stop += sizes[key]) CHECK(++key < SIZE('k'));
+        CHECK(count);
+        keys[owners[i] = count - 1] = key;
+    }
+    call->result = count;
+    return DONE;
 }
 
 FUNCTION(count_cells, "Hc qn!") {
