@@ -76,9 +76,10 @@ class Histories:
         self._is_held.put(entries >> WINDOW_BITS, True)
         return Run(rows[lengths > 0], lengths[lengths > 0], entries.copy())
 
-    def add(self, noted: Run) -> None:
-        self._waiting.append(noted)
-        self._count += len(noted.entries)
+    def add(self, rows: Whole, lengths: Whole, entries: Entries) -> None:
+        """As they were `noted`."""
+        self._waiting.append(Run(rows, lengths, entries))
+        self._count += len(entries)
         if self._count * _RECORD_BYTES > self._engine.memory_bytes:
             path, (rows, lengths, entries) = (
                 self._engine.folder() / f"history-{len(self._spilt)}",

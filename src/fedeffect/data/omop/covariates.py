@@ -70,7 +70,7 @@ def read_covariates(
 
         for at, own, run, found in tables.each(count, table, people, ~np.isin(concepts, barred), days):
             counts[:, at] += own
-            histories.add(run)
+            histories.add(*run)
             yield found
         records, lacking = counts[:, run_starts(people)]
         if patients := np.count_nonzero(records):
