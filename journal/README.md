@@ -192,6 +192,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [omop-speed](omop-speed.md) | Making an OMOP study quicker |
 | [renewal](renewal.md) | Renewing certificates without the root |
 | [score-bytes](score-bytes.md) | The size of a Score summary |
+| [word-widths](word-widths.md) | The bits of a sealed sum |
 | [score-kernels](score-kernels.md) | The cost of Census and Score |
 | [study-form](study-form.md) | Defining and submitting a study in the browser |
 | [fitting-panel](fitting-panel.md) | Fitting on a panel of sites, and on only enough rows |

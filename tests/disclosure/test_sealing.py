@@ -333,7 +333,7 @@ def test_an_opening_must_fit_the_summaries():
 
 
 def test_narrow_sums_add_up_exactly_and_a_total_that_outgrows_them_is_refused():
-    layout = Layout((Part("narrow", (3,), 1.0, 8.0, is_narrow=True), Part("wide", (1,), 1.0, 8.0)))
+    layout = Layout((Part("narrow", (3,), 1.0, 8.0, bits=32), Part("wide", (1,), 1.0, 8.0)))
     limits = Limits(mu=np.inf)
 
     def total_of_three(each):
@@ -349,3 +349,14 @@ def test_narrow_sums_add_up_exactly_and_a_total_that_outgrows_them_is_refused():
         total_of_three(2**29)
     with pytest.raises(TooLarge):
         total_of_three(2**30)
+
+
+def test_sums_of_few_bits_open_exactly_and_one_that_may_wrap_spoils_no_other():
+    strict = Part("strict", (3,), 1.0, 0.1).within([5, 500, 50_000])
+    layout = Layout((strict, Part("wrapping", (3,), 1.0, 0.1, wraps=True).within(100)))
+    limits = Limits(mu=np.inf)
+    vector = layout.pack([20, 20], {"strict": [-1, 166, -16_666], "wrapping": [-33, 100, 33]})
+    summaries = {site: Message(arrays=seal(layout, vector, limits, site.encode())) for site in "abc"}
+    (found,) = totals(layout, summaries, open_alone(layout, summaries, limits.secret, dict.fromkeys("abc")))
+    assert summaries["a"].arrays["sealed_narrow"].nbytes == 8
+    assert [*found.sums["strict"], *found.sums["wrapping"]] == [-3, 498, -49_998, -99, 300 - 256, 99]

@@ -24,6 +24,14 @@ class TableProducts:
         self._factors = np.array(factors, np.int32)
         self._scales = np.array(scales, np.float32)
 
+    @property
+    def peaks(self) -> NDArray[np.float32]:
+        """No feature is further than this from zero."""
+        first, second, third = np.hstack([np.abs(table).max(axis=0) for table in self._tables])[
+            self._factors.T
+        ]
+        return np.abs(self._scales) * first * second * third
+
     def at(self, bins: Shorts, longest: int) -> tuple[Shorts, NDArray[np.float32]]:
         """The features, (features, rows), at each table's `bins`; and the length of each row's vector.
 

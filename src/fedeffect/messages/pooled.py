@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import structs
 
 from fedeffect.designs.sums import sums_of
+from fedeffect.exact.maths import floats
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.encoding import Encoding
@@ -21,11 +22,11 @@ from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.request import Header, core_of, header_of
 from fedeffect.messages.score.census import census_layout
-from fedeffect.messages.score.effect_features import EffectFeatures
+from fedeffect.messages.score.effect_features import UNIT, EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.history_balance import balance_part
 from fedeffect.messages.score.plan import ScorePlan
-from fedeffect.messages.score.sealed import narrowed, score_layout
+from fedeffect.messages.score.sealed import score_layout, with_peaks
 from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.score.traits import traits_layout
 from fedeffect.messages.sealed import check_protection, protection_in
@@ -72,9 +73,11 @@ class PooledScore:
     @cached_property
     def layout(self) -> Layout:
         effects = score_layout(self.plan)
+        if self.features:
+            effects = with_peaks(effects, self.plan, floats(self.features.products.peaks) / UNIT)
         if self.sparse is None:
             return effects
-        return replace(effects, parts=(*effects.parts, narrowed(balance_part(self.sparse), self.plan)))
+        return replace(effects, parts=(*effects.parts, balance_part(self.sparse, self.plan)))
 
     def own_plan(self, summary: Message) -> ScorePlan | None:
         """That of a site's own sums, unless it has too few patients in an arm to send any."""

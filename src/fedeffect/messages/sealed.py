@@ -15,7 +15,7 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.messages.layout import MOST_ROWS, Shapes, check_range, require
 from fedeffect.messages.score.outcome_sums import sparing
-from fedeffect.messages.sums import COUNT_NOISE, LARGEST, LARGEST_NARROW, Layout, Vector
+from fedeffect.messages.sums import COUNT_NOISE, Layout, Vector
 
 SEEDS = 10
 """Five coordinators have ten largest minorities, and each must lack a seed. Every network uses as many, so
@@ -36,7 +36,7 @@ _NONCE = "sealed_nonce"
 _COMMITMENT = "sealed_commitment"
 
 Words = tuple[NDArray[np.int64], NDArray[np.int32]]
-"""A vector as it is sent: its wide entries, and its narrow ones."""
+"""A vector as it is added up: its wide entries, and its narrow ones."""
 
 
 class Protection(Struct, frozen=True, array_like=True):
@@ -80,10 +80,9 @@ class Label(Struct, frozen=True, array_like=True):
 
 
 def shapes(layout: Layout) -> Shapes:
-    wide, narrow = layout.words
     return {
-        _VECTOR: ("int64", (wide,)),
-        _NARROW: ("int32", (narrow,)),
+        _VECTOR: ("int64", layout.words[:1]),
+        _NARROW: ("int32", (layout.packing.words,)),
         _PROTECTION: ("float64", (3,)),
         _NONCE: ("uint8", (SEED_BYTES,)),
         _COMMITMENT: ("uint8", (SEED_BYTES,)),
@@ -101,7 +100,7 @@ def arrays(
     wide, narrow = words_of(layout, vector)
     return {
         _VECTOR: wide,
-        _NARROW: narrow,
+        _NARROW: layout.packing.packed(narrow),
         _PROTECTION: floats(astuple(protection)),
         _NONCE: np.frombuffer(nonce, np.uint8),
         _COMMITMENT: np.frombuffer(commitment, np.uint8),
@@ -116,8 +115,8 @@ def words_of(layout: Layout, vector: Vector) -> Words:
     return vector[~layout.is_narrow], vector[layout.is_narrow].astype(np.int32)
 
 
-def words_in(summary: Message) -> Words:
-    return summary.arrays[_VECTOR], summary.arrays[_NARROW]
+def words_in(layout: Layout, summary: Message) -> Words:
+    return summary.arrays[_VECTOR], layout.packing.unpacked(summary.arrays[_NARROW])
 
 
 def to_bytes(layout: Layout, vector: Vector) -> bytes:
@@ -131,7 +130,7 @@ def from_bytes(sizes: tuple[int, int], data: bytes | bytearray) -> Words:
 
 
 def added(sizes: tuple[int, int], vectors: Iterable[Words]) -> Words:
-    """Each entry wraps at its own width."""
+    """Modulo each kind's width. `joined` then keeps only the bits that the layout gives an entry."""
     wide = np.zeros(sizes[0], np.int64)
     narrow = np.zeros(sizes[1], np.int32)
     for its_wide, its_narrow in vectors:
@@ -144,12 +143,12 @@ def joined(layout: Layout, words: Words) -> Vector:
     wide, narrow = words
     vector = np.empty(layout.size, np.int64)
     vector[~layout.is_narrow] = wide
-    vector[layout.is_narrow] = narrow
+    vector[layout.is_narrow] = layout.packing.signed(narrow)
     return vector
 
 
 def vector_of(layout: Layout, summary: Message) -> Vector:
-    return joined(layout, words_in(summary))
+    return joined(layout, words_in(layout, summary))
 
 
 def check_protection(summary: Message, name: str = _PROTECTION) -> None:
@@ -176,5 +175,5 @@ def check(layout: Layout, summary: Message) -> None:
 
 def is_possible(layout: Layout, total: Vector, sites: int) -> bool:
     """Whether so many sites' vectors, with noise, could add up to this."""
-    largest = np.where(layout.is_narrow, LARGEST_NARROW, (sites + 1.0) * LARGEST)
+    largest = layout.largest * np.where(layout.is_narrow, 1.0, sites + 1.0)
     return bool((np.abs(total / largest) < 1).all())

@@ -7,12 +7,13 @@ begins with counts of patients. Those open first, and decide which parts cover e
 import hashlib
 import math
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.packing import Packing
 from fedeffect.support.caching import cached_property
 
 Vector = NDArray[np.int64]
@@ -20,8 +21,8 @@ Vector = NDArray[np.int64]
 LARGEST = 2**49
 """No site's entry reaches this, so the total of 8,192 sites and its noise fit in 63 bits."""
 
-LARGEST_NARROW = 2**30
-"""No total of a narrow part reaches this. It leaves a bit spare, by which a faulty total shows."""
+NARROW = 32
+"""The most bits of an entry that is not wide."""
 
 ARMS = (0, 1)
 """The places of the control and the treated patients among the counts."""
@@ -32,6 +33,8 @@ COUNT_NOISE = 3.0
 
 _LEAST_STEPS = 1.8
 """The noise on a sealed total, however little a policy asks for: each of ten seeds adds half a step."""
+_NOISE_HELD = 64.0
+"""In deviations. Under a policy that asks for over ten times the noise, an entry that it drowns may wrap."""
 
 
 class TooLarge(ValueError):
@@ -58,12 +61,30 @@ class Part:
     """
     arms: ArrayLike = 0
     """Without a family, each entry has its arm's draw, as the counts do."""
-    is_narrow: bool = False
-    """Whether its entries are sent, and added up, in 32 bits."""
+    bits: ArrayLike | None = None
+    """In which each entry is sent and added, if it is narrow. One is spare, so that a faulty total shows."""
+    wraps: bool = False
+    """Whether a total may pass its bits, and lose the highest. None is spare, so its reader must vet it."""
 
     @property
     def size(self) -> int:
         return math.prod(self.shape)
+
+    @property
+    def is_narrow(self) -> bool:
+        return self.bits is not None
+
+    @property
+    def largest(self) -> Floats:
+        """The steps that no site's entry reaches, nor any total's if it is narrow."""
+        if self.bits is None or self.wraps:
+            return floats(LARGEST)
+        return np.ldexp(1.0, np.asarray(self.bits) - 2)
+
+    def within(self, most: ArrayLike) -> "Part":
+        """The part in just the bits that hold totals of this size and their noise."""
+        room = (floats(most) + _NOISE_HELD * floats(self.noise)) / floats(self.unit)
+        return replace(self, bits=np.minimum(np.frexp(room)[1] + 2 - self.wraps, NARROW).astype(np.uint8))
 
 
 @dataclass(frozen=True, eq=False)
@@ -107,6 +128,16 @@ class Layout:
             [self.counts, *(part.size for part in self.parts)],
         )
 
+    @cached_property
+    def packing(self) -> Packing:
+        """Of the narrow entries."""
+        widths = [np.full(part.shape, part.bits, np.uint8).ravel() for part in self.parts if part.is_narrow]
+        return Packing(np.concatenate([np.zeros(0, np.uint8), *widths]))
+
+    @property
+    def largest(self) -> Floats:
+        return self._by_entry(LARGEST, {part.name: part.largest for part in self.parts})
+
     @property
     def noise_steps(self) -> Floats:
         """The standard deviation of each entry's noise, in that entry's units."""
@@ -119,7 +150,7 @@ class Layout:
     @cached_property
     def room_for_noise(self) -> float:
         """How many times its noise's deviation every entry can hold."""
-        return 1 / float((self.noise_steps / np.where(self.is_narrow, LARGEST_NARROW, LARGEST)).max())
+        return 1 / float((self.noise_steps / self.largest).max())
 
     @cached_property
     def _steps(self) -> dict[str, Floats]:
@@ -161,15 +192,14 @@ class Layout:
         )
         return deviations / self.units / self.noise_steps, sources.astype(np.intp)
 
-    def pack(self, patients: ArrayLike, sums: Mapping[str, ArrayLike]) -> Vector:
-        """One site's vector, from its counts and an array for every part."""
+    def pack(self, patients: ArrayLike, sums: Mapping[str, ArrayLike], dither: ArrayLike = 0.0) -> Vector:
+        """One site's vector, from its counts and an array for every part. `dither` is in steps."""
         steps = self._by_entry(patients, sums)
         steps /= self.units
+        steps += floats(dither)
         np.rint(steps, out=steps)
         for part in self.parts:
-            if not (
-                np.abs(steps[self.places[part.name]]) < (LARGEST_NARROW if part.is_narrow else LARGEST)
-            ).all():
+            if not (np.abs(steps[self.places[part.name]]).reshape(part.shape) < part.largest).all():
                 raise TooLarge(f"The sums in {part.name!r} are too large to send.")
         return steps.astype(np.int64)
 

@@ -109,7 +109,7 @@ def impossible_sites(layout: Layout, summaries: Mapping[str, Message], probes: M
     for probe in unpacked(probes):
         (site,), unmasking = probe.sites, _unmasking(layout, probe)
         noisy = sealed.joined(
-            layout, sealed.added(layout.words, [unmasking, sealed.words_in(summaries[site])])
+            layout, sealed.added(layout.words, [unmasking, sealed.words_in(layout, summaries[site])])
         )
         if not sealed.is_possible(layout, noisy * (sealed.joined(layout, unmasking) != 0), 1):
             found.append(site)
@@ -129,7 +129,7 @@ def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Messag
         for site in batch.sites:
             summary = summaries[site]
             asked.add(sealed.protection_in(summary))
-            yield sealed.words_in(summary)
+            yield sealed.words_in(layout, summary)
 
     noisy = sealed.joined(layout, sealed.added(layout.words, each_vector()))
     protection = protection_for(asked, batch.repeat)

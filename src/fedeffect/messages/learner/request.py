@@ -20,7 +20,7 @@ from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT
 from fedeffect.messages.learner.survey import FREQUENCIES, Survey, survey_of
 from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
 from fedeffect.messages.score.plan import FURTHEST
-from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
+from fedeffect.messages.sums import COUNT_NOISE, NARROW, Layout, Part
 from fedeffect.support.caching import cached_property
 
 Stage = Literal["propose", "train", "fit", "survey", "imbalance", "multiply"]
@@ -128,7 +128,7 @@ def wide_part(name: str, shape: tuple[int, ...], noise: ArrayLike) -> Part:
 
 def narrow_part(name: str, shape: tuple[int, ...], noise: ArrayLike, bits: int = 4) -> Part:
     """A large part, with so many bits below its noise. Four leave room for 60 million usual patients."""
-    return Part(name, shape, np.ldexp(1.0, np.frexp(floats(noise))[1] - bits), noise, is_narrow=True)
+    return Part(name, shape, np.ldexp(1.0, np.frexp(floats(noise))[1] - bits), noise, bits=NARROW)
 
 
 def pairs(count: int) -> int:

@@ -14,13 +14,14 @@ from fedeffect.messages.learner.sparse.columns import graded_noise
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score.plan import ScorePlan
-from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
 from fedeffect.study.conditions import Mask
 
 NAME = "history balance"
 _USUAL_DISTANCE = 0.5
 """It leaves room for a patient with five times the usual weight, whom balance depends on."""
+_ROOM_TO_GROW, _LEAST_ROOM = 8, 2**21  # times the planned rows, and rows
+_STEPS_IN_NOISE = 4  # bits
 _LEAST_LACKING = 0.01  # a noisy share near 1 would give a flag no spread
 
 
@@ -35,7 +36,11 @@ def summed_shares(shares: Floats) -> Floats:
 
 def flag_noise(model: SparseModel) -> Floats:
     """In usual patients."""
-    return graded_noise(np.append(summed_shares(floats(model.shares) * SHARE_UNIT), 1.0), _USUAL_DISTANCE)
+    return graded_noise(_shares(model), _USUAL_DISTANCE)
+
+
+def _shares(model: SparseModel) -> Floats:
+    return np.append(summed_shares(floats(model.shares) * SHARE_UNIT), 1.0)
 
 
 def arm_scales(plan: ScorePlan) -> Floats:
@@ -48,6 +53,10 @@ def arm_scales(plan: ScorePlan) -> Floats:
     return np.array([before, after / plan.headline.usual_weight])
 
 
-def balance_part(model: SparseModel) -> Part:
-    noise = flag_noise(model)
-    return part(NAME, np.array([noise, noise]))
+def balance_part(model: SparseModel, plan: ScorePlan) -> Part:
+    """It has the bits for a contrast of all of a flag's patients, in a cohort far larger than was planned."""
+    noise, rows = flag_noise(model), max(_ROOM_TO_GROW * sum(plan.eligible), _LEAST_ROOM)
+    unit = np.ldexp(1.0, np.frexp(noise)[1] - _STEPS_IN_NOISE)
+    return Part(NAME, (2, len(noise)), unit, np.array([noise, noise]), wraps=True).within(
+        rows * _shares(model)
+    )

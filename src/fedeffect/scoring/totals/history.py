@@ -13,7 +13,6 @@ from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score import history_balance
 from fedeffect.messages.score.plan import FURTHEST, ScorePlan
-from fedeffect.messages.score.sealed import narrowed
 from fedeffect.messages.sums import Layout, Vector
 
 
@@ -50,5 +49,5 @@ def balance_entries(
         return np.where(negated, everyone - sums, sums)
 
     sums = models.each(of_block, cohort.spans())
-    layout = Layout((narrowed(history_balance.balance_part(model), plan),), counts=0)
+    layout = Layout((history_balance.balance_part(model, plan),), counts=0)
     return layout.pack([], {history_balance.NAME: sum(sums, next(sums)) / ONE})

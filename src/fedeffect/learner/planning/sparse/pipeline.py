@@ -3,6 +3,7 @@
 If no total opens, the round is asked again, a few times at most.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
@@ -21,6 +22,7 @@ from fedeffect.messages.learner.sparse.columns import Histories, band_counts
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import (
     COEFFICIENT_UNIT,
+    MOST_ROOM,
     SHARE_UNIT,
     Request,
     sparse_models,
@@ -37,6 +39,7 @@ _MOST_COLUMNS = 1 << 15
 _ROWS_EACH = 4
 """A column is fitted for so many rows at most, since the noise's variance is columns / rows of
 sampling's. Twice as many are checked for balance."""
+_SPARE, _LEAST_ROOM = 1.5, 8000  # rows
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
 
@@ -70,6 +73,9 @@ class State:
         state = replace(self, request=request)
         opened = [each for each in totals if each.sums and set(each.sites).isdisjoint(state.distrusted)]
         opened.sort(key=lambda each: sorted(each.sites))
+        rows = math.fsum(total(each.patients) for each in opened)
+        if request.room < min(rows, MOST_ROOM):  # a large site came late, so sums may have wrapped
+            return replace(state, request=replace(request, room=_room(rows)))
         doubted = {
             site for each in opened if vetting.is_impossible(request, each, state.rows) for site in each.sites
         }
@@ -99,7 +105,11 @@ def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
     none = np.zeros(0, np.int32)
     histories = Histories(bits, none, windows)
     request = Request("count", 0, problem, histories, none, none, np.zeros((0, 2, 0), np.int16))
-    return State(request, _unfitted(request, none, none))
+    return State(replace(request, room=_room(rows)), _unfitted(request, none, none))
+
+
+def _room(rows: float) -> int:
+    return int(min(max(_SPARE * rows, _LEAST_ROOM), MOST_ROOM))
 
 
 def _after_count(state: State, groups: Groups) -> State | SparseModel:

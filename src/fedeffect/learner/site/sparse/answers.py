@@ -6,6 +6,7 @@ import numpy as np
 
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
+from fedeffect.exact.random import Stream
 from fedeffect.exact.sparse import Whole
 from fedeffect.learner.site.pages import Page
 from fedeffect.learner.site.passes import Sample
@@ -13,7 +14,7 @@ from fedeffect.learner.site.sparse.flags import StoredFlags
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
 from fedeffect.learner.site.sparse.targets import target_of
-from fedeffect.learner.site.stages import Sums, packed, page_sums
+from fedeffect.learner.site.stages import Sums, page_sums
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.columns import band_flags, breadth, discretion
 from fedeffect.messages.learner.sparse.request import (
@@ -39,7 +40,10 @@ def answer(request: Request, source: CohortHistory, site: str) -> Vector:
             return _tally(request, design, sample)
         return _step(request, design, sample, site in request.contrary)
 
-    return packed(request.layout, page_sums(of_page, source.cohort, request.problem, source.cohort.rows))
+    sums = page_sums(of_page, source.cohort, request.problem, source.cohort.rows)
+    # Many small sites' faint residuals would otherwise all be rounded to zero.
+    dither = Stream("dither", site, request.number).uniform(request.layout.size) - 0.5
+    return request.layout.pack(sums["arms"], sums, dither)
 
 
 def _moments(values: Floats) -> Floats:

@@ -15,7 +15,6 @@ from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.regressions import CENSORED, TREATMENT, Problem
-from fedeffect.messages.learner.request import narrow_part
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.messages.score.sealed import part
@@ -33,6 +32,8 @@ MOST_SCORE = 8.0
 """A score or a breadth counts in its moments as no further than this from zero."""
 
 _KEY = "sparse"
+_STEPS_IN_PATIENT = 8
+MOST_ROOM = 1 << 28
 
 
 def sparse_models(problem: Problem) -> list[int]:
@@ -60,6 +61,8 @@ class Request:
     """The sites that choose treatment the other way round. They fit the chance of being a control."""
     settled: tuple[int, ...] = ()
     """The places of the `sparse_models` that have converged. The other fields leave them out."""
+    room: int = MOST_ROOM
+    """The rows for which the sums have bits."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -85,16 +88,18 @@ class Request:
     @cached_property
     def layout(self) -> Layout:
         if self.stage == "count":
-            return Layout((narrow_part("cells", (1 << self.histories.bits,), CELL_NOISE),))
+            cells = Part("cells", (1 << self.histories.bits,), 1.0, CELL_NOISE, wraps=True)
+            return Layout((cells.within(self.room),))
         models = len(self.moving)
         moments = [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4]
         information = part("information", [[COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
-        parts = [self._by_column("gradient", [self.noise] * models), information]
-        if self.stage == "tally":
-            counts = self._by_column("patients", self.noise), self._by_column("spread", self.noise)
+        shares = np.where(self.fitted < self.histories.width, self.shares * SHARE_UNIT, 1.0)
+        parts = [self._by_column("gradient", [[1.0]] * models, shares), information]
+        if self.stage == "tally":  # whose shares are guesses, perhaps without some sites
+            counts = self._by_column("patients", 1.0, 1.0), self._by_column("spread", 1.0, 1.0)
             return Layout((*parts, *counts, part("moments", [moments])))
         parts += [
-            self._by_column("change", np.outer(self.strides, self.noise)),
+            self._by_column("change", floats(self.strides)[:, None], shares),
             part("moments", [moments] * models),
         ]
         if self.asks_leanings:
@@ -102,7 +107,9 @@ class Request:
             parts.append(part("leanings", np.full(lines, COUNT_NOISE * np.sqrt(lines))))
         return Layout(tuple(parts))
 
-    def _by_column(self, name: str, noise: ArrayLike) -> Part:
-        """A common column's noise grows as the root of their number, so these units hold 16 million."""
-        bits = min(max((len(self.fitted).bit_length() + 9) // 2, 6), 10)
-        return narrow_part(name, np.shape(noise), floats(noise), bits)
+    def _by_column(self, name: str, reach: ArrayLike, shares: ArrayLike) -> Part:
+        """Sums of values within `reach` of zero, over these shares of the rows: journal/word-widths.md."""
+        noise = floats(reach) * self.noise
+        unit = np.ldexp(1 / _STEPS_IN_PATIENT, np.frexp(floats(reach))[1] - 1)
+        most = floats(reach) * floats(shares) * self.room
+        return Part(name, noise.shape, unit, noise, wraps=True).within(most)

@@ -1,0 +1,3 @@
+# The bits of a sealed sum
+
+Masked words do not compress, so each sum is sent in the bits that its bound needs.
