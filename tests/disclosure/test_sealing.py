@@ -1,5 +1,6 @@
 """The rules of sealed sums, with no network."""
 
+import dataclasses
 from itertools import combinations
 
 import numpy as np
@@ -360,3 +361,9 @@ def test_sums_of_few_bits_open_exactly_and_one_that_may_wrap_spoils_no_other():
     (found,) = totals(layout, summaries, open_alone(layout, summaries, limits.secret, dict.fromkeys("abc")))
     assert summaries["a"].arrays["sealed_narrow"].nbytes == 8
     assert [*found.sums["strict"], *found.sums["wrapping"]] == [-3, 498, -49_998, -99, 300 - 256, 99]
+
+
+def test_any_majority_opens_sums_of_few_bits_to_the_same_bytes(monkeypatch):
+    few_bits = dataclasses.replace(LAYOUT, parts=tuple(part.within(4000) for part in LAYOUT.parts))
+    monkeypatch.setitem(globals(), "LAYOUT", few_bits)
+    test_any_majority_of_any_network_opens_the_same_bytes(5)

@@ -17,7 +17,7 @@ EXACT = Limits(min_cell=1)
 
 
 def as_opened(layout, vector):
-    return sealed.joined(layout, sealed.words_of(layout, vector))
+    return sealed.reduced(layout, sealed.words_of(layout, vector))
 
 
 def test_every_total_fits_its_words_and_a_step_takes_half_of_32_bits(tmp_path):

@@ -130,7 +130,7 @@ def from_bytes(sizes: tuple[int, int], data: bytes | bytearray) -> Words:
 
 
 def added(sizes: tuple[int, int], vectors: Iterable[Words]) -> Words:
-    """Modulo each kind's width. `joined` then keeps only the bits that the layout gives an entry."""
+    """Modulo each kind's width."""
     wide = np.zeros(sizes[0], np.int64)
     narrow = np.zeros(sizes[1], np.int32)
     for its_wide, its_narrow in vectors:
@@ -143,12 +143,18 @@ def joined(layout: Layout, words: Words) -> Vector:
     wide, narrow = words
     vector = np.empty(layout.size, np.int64)
     vector[~layout.is_narrow] = wide
-    vector[layout.is_narrow] = layout.packing.signed(narrow)
+    vector[layout.is_narrow] = narrow
     return vector
 
 
+def reduced(layout: Layout, words: Words) -> Vector:
+    """With only the bits that each entry is sent in. Shares keep all, to add up alike in any grouping."""
+    wide, narrow = words
+    return joined(layout, (wide, layout.packing.signed(narrow)))
+
+
 def vector_of(layout: Layout, summary: Message) -> Vector:
-    return joined(layout, words_in(layout, summary))
+    return reduced(layout, words_in(layout, summary))
 
 
 def check_protection(summary: Message, name: str = _PROTECTION) -> None:

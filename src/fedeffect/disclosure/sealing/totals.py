@@ -108,7 +108,7 @@ def impossible_sites(layout: Layout, summaries: Mapping[str, Message], probes: M
     found = []
     for probe in unpacked(probes):
         (site,), unmasking = probe.sites, _unmasking(layout, probe)
-        noisy = sealed.joined(
+        noisy = sealed.reduced(
             layout, sealed.added(layout.words, [unmasking, sealed.words_in(layout, summaries[site])])
         )
         if not sealed.is_possible(layout, noisy * (sealed.joined(layout, unmasking) != 0), 1):
@@ -131,7 +131,7 @@ def _of_batch(layout: Layout, batch: OpenedBatch, summaries: Mapping[str, Messag
             asked.add(sealed.protection_in(summary))
             yield sealed.words_in(layout, summary)
 
-    noisy = sealed.joined(layout, sealed.added(layout.words, each_vector()))
+    noisy = sealed.reduced(layout, sealed.added(layout.words, each_vector()))
     protection = protection_for(asked, batch.repeat)
     is_open = layout.open_entries(noisy, protection.floors(layout))
     shows_closed = sealed.joined(layout, unmasking)[~is_open].any()
