@@ -13,7 +13,7 @@ from fedeffect.dictionary.model import DictionaryError
 from fedeffect.dictionary.parse import parse_dictionary
 from fedeffect.local.inprocess import run_study, standing_of
 from fedeffect.messages.protocol import Limits
-from fedeffect.planning.cohort.declarations import MOST_NAMED, listed_guesses, with_declarations
+from fedeffect.planning.cohort.declarations import MOST_NAMED, Hospitals
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.site.catalogue import offer
 from fedeffect.study.model import StudyError
@@ -42,16 +42,15 @@ class Network:
             for name, own in (declared or {}).items()
         }
         published = declaring(*lines)["dictionary"]
-        self.entries = with_declarations(self.question, published, self.sites, self.declared)
+        self.entries = Hospitals(self.sites, self.declared, {}).with_declarations(self.question, published)
 
     def guesses(self, of_loading=None):
         catalog = {}
         for table in self.tables.values():
             for column in table.kinds:
                 catalog.setdefault(column, []).append(offer(table, column, Limits()))
-        found = listed_guesses(
-            self.question, self.entries, self.sites, self.declared, of_loading or {}, catalog
-        )
+        hospitals = Hospitals(self.sites, self.declared, of_loading or {})
+        found = hospitals.guesses(self.question, self.entries, catalog)
         return {each.setting: each.sites for each in found}
 
     def run(self):

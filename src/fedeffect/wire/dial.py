@@ -65,8 +65,8 @@ LARGE_BODY_BYTES = 64 << 10
 BEAR_WITH_S = 30.0
 """A caller leaves a coordinator that says it is slow, but no more often than this: it may reach no other."""
 LINGER_S = 5.0
-"""A person's read that has lost its race may still finish within this long. Cancelling it would close its
-connection, and in a busy spell every read would then cost a handshake (journal/idle-studies.md)."""
+"""A person's call that has lost its race may still finish within this long. Cancelling it would close its
+connection, and in a busy spell every call would then cost a handshake (journal/idle-studies.md)."""
 HOMING_S = 10.0
 """A site that has left its own coordinator asks this often whether it is back. Otherwise the sites would all
 stay with whichever was first to start, or last to be restarted."""
@@ -286,7 +286,7 @@ class Dialler:
             len(options["data"] or b""),
             WAITING_BEAT_S if _wait_s(query) else 0.0,
             due_at,
-            may_linger=due_at is not None and method == "GET",
+            may_linger=due_at is not None,
         )
 
     async def _run(

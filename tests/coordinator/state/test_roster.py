@@ -39,6 +39,6 @@ def test_a_bound_rests_only_on_columns_that_are_coded_as_the_others_are(fault):
     truth = {"lab": own["lab"] < 135, "payer": own["payer"] == "b", "diabetes": own["diabetes"] == 0}[column]
     own[column] = recode(own[column])
     roster, question = roster_of(sites), study(cohort=cohort).question()
-    bound = roster.bounding(question, ["site_3"], roster.participants(question), {})()["site_3"]
+    bound = roster.bounding(question, ["site_3"], roster.chosen_by(question).participants, {})()["site_3"]
     assert truth.sum() <= bound.rows <= (600 if fault == "none" else 3010)
     assert bound.table_rows >= 3000

@@ -19,9 +19,8 @@ from fedeffect.coordinator.services.dictionary import latest_edition
 from fedeffect.coordinator.services.room import ANY_SITE, check_room
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
-from fedeffect.coordinator.state.records import ParticipantList, Stage, Submitted
+from fedeffect.coordinator.state.records import Stage, Submitted
 from fedeffect.coordinator.waiting import now
-from fedeffect.dictionary.declarations import Declarations
 from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.dictionary.model import Dictionary
 from fedeffect.dictionary.studies import check_study, entries_for
@@ -29,10 +28,8 @@ from fedeffect.exact.message import canonical_json
 from fedeffect.identity.pki import Identity
 from fedeffect.ledger import View
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
-from fedeffect.planning.cohort.declarations import listed_guesses, with_declarations
-from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.check import check_sites
-from fedeffect.study.model import Question, Study, StudyError
+from fedeffect.study.model import Study, StudyError
 from fedeffect.study.parse import folded, parse_study
 from fedeffect.wire import api, network_api, study_api
 
@@ -207,52 +204,39 @@ class StudyService:
         active = self._ledger_cache.active.get(found.id)
         stuck = self._components.gossip.health_monitor.why_stuck(found.id)
         if active is None:
-            sites = self._ledger_cache.roster.participants(_definition(found).question())
+            sites = self._ledger_cache.roster.chosen_by(_definition(found)).participants
             staying = sorted(sites.keys() - self._ledger_cache.roster.withdrawn)
             return tuple(staying), study_api.Progress(step="queued", asked=len(sites), stuck=stuck)
         return tuple(sorted(awaited(self._components, active))), progress(self._components, active, stuck)
 
-    async def check(self, owner: str, study: Study) -> Dictionary:
-        """Raises StudyError or Denied unless the network can take it. Returns the entries that it keeps."""
+    async def check(self, owner: str, study: Study) -> tuple[Dictionary, tuple[ListedGuess, ...]]:
+        """Raises StudyError or Denied unless the network can take it. Returns what its record keeps."""
         roster = self._ledger_cache.roster
-        if not roster.members():
+        if not (members := roster.sites.keys() - roster.withdrawn):
             raise Denied(409, "No site has joined the network yet.")
-        check_sites(study, roster.members(), roster.withdrawn)
-        kinds = {member.is_omop for site, member in roster.members().items() if study.includes(site)}
-        if study.is_omop and True not in kinds:
-            raise StudyError("The study defines its cohort over OMOP tables, but none of its sites has any.")
-        if not study.is_omop and False not in kinds:
+        check_sites(study, members, roster.withdrawn)
+        if (hospitals := roster.chosen_by(study).hospitals) is None:
             raise StudyError(
-                "The sites hold OMOP tables, so a study needs a [new_users] or an [entry] section."
+                "The study defines its cohort over OMOP tables, but none of its sites has any."
+                if study.is_omop
+                else "The sites hold OMOP tables, so a study needs a [new_users] or an [entry] section."
             )
-        if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
-            raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
         columns, question = roster.columns, study.question()
         published = latest_edition(self._ledger_cache.view).dictionary
-        shared = await self._compute.aside(owner, partial(entries_for, question, published))
-        entries = await self._compute.aside(
-            owner, partial(with_declarations, question, shared, *self._declared(question))
-        )
-        if len(canonical_json(entries)) > MAX_VALUE_BYTES // 4:
-            limit = f"the limit of {MAX_VALUE_BYTES >> 12} KiB"
-            raise Denied(413, f"The dictionary's entries for the study's columns are larger than {limit}.")
-        await self._compute.aside(owner, lambda: check_study(question, columns.offered_to(study), shared))
+
+        def work() -> tuple[Dictionary, tuple[ListedGuess, ...]]:
+            if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
+                raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
+            entries = hospitals.with_declarations(question, shared := entries_for(question, published))
+            if len(canonical_json(entries)) > MAX_VALUE_BYTES // 4:
+                limit = f"the limit of {MAX_VALUE_BYTES >> 12} KiB"
+                raise Denied(413, f"The dictionary's entries for the study's columns are larger than {limit}.")
+            check_study(question, catalog := columns.offered_to(study), shared)
+            return entries, hospitals.guesses(question, entries, catalog)
+
+        kept = await self._compute.aside(owner, work)
         await self._compute.first(question, analyst=owner)
-        return entries
-
-    def _declared(self, question: Question) -> tuple[RegisteredSites, dict[str, Declarations]]:
-        roster = self._ledger_cache.roster
-        members = {site: each for site, each in roster.members().items() if question.includes(site)}
-        members = {site: each for site, each in members.items() if each.is_omop == question.is_omop}
-        return roster.among(members), {site: each.declared for site, each in members.items() if each.declared}
-
-    def _guessing(self, question: Question, entries: Dictionary) -> Callable[[], tuple[ListedGuess, ...]]:
-        """The roster is read now, and the work can go to a thread."""
-        roster, (sites, declared) = self._ledger_cache.roster, self._declared(question)
-        columns, of_loading = roster.columns, {site: roster.sites[site].guesses for site in sites.sites}
-        return lambda: listed_guesses(
-            question, entries, sites, declared, of_loading, columns.offered_to(question)
-        )
+        return kept
 
     async def queue(
         self,
@@ -265,9 +249,8 @@ class StudyService:
         series_size: int = 1,
     ) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
-        participants = self._ledger_cache.roster.participants(study.question())
-        entries = await self.check(owner, study)
-        guesses = await self._compute.aside(owner, self._guessing(study.question(), entries))
+        participants, listed, _ = self._ledger_cache.roster.chosen_by(study)
+        entries, guesses = await self.check(owner, study)
         if turn:
             await turn()
         owners = {other: line.owner for other, line in self._ledger_cache.pending.items()} | self._submitting
@@ -278,9 +261,7 @@ class StudyService:
         place = ((self._ledger_cache.count + len(unseen)) << 20) + int(id[:5], 16)
         self._submitting[id] = owner
         try:
-            participant_list = await self._components.ledger.put_file(
-                records.encode(ParticipantList(participants=participants))
-            )
+            participant_list = await self._components.ledger.put_file(listed)
             submitted = Submitted(
                 owner=owner,
                 title=study.title,

@@ -5,13 +5,14 @@ import threading
 from collections.abc import Callable, Collection, Iterator, Mapping, Set
 from contextlib import suppress
 from functools import cache, partial
+from typing import NamedTuple
 
 import msgspec
 from cachetools import LRUCache
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state import records
-from fedeffect.coordinator.state.records import Participant, Participants, SiteDecision, SiteMembership
+from fedeffect.coordinator.state.records import Participant, ParticipantList, Participants, SiteDecision, SiteMembership
 from fedeffect.coordinator.waiting import now
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
@@ -23,6 +24,7 @@ from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.messages.protocol import SMALLEST_CELL
 from fedeffect.planning.cohort.agreed_conventions import trusted_columns
 from fedeffect.planning.cohort.bound import most_rows
+from fedeffect.planning.cohort.declarations import Hospitals
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
 from fedeffect.study.check import Catalog, Offer
 from fedeffect.study.model import Question, StudyError
@@ -97,6 +99,15 @@ class OfferedColumns:
         return Catalogue(columns=tuple(columns))
 
 
+class Chosen(NamedTuple):
+    """A question's sites. Each counts at its table's size, until it tells its cohort's or is bounded."""
+
+    participants: Participants
+    participant_list: bytes
+    hospitals: Hospitals | None
+    """Those that hold the question's kind of source, if any does."""
+
+
 class _Described(msgspec.Struct):
     description: Description
 
@@ -168,6 +179,7 @@ class Roster:
         self._columns: OfferedColumns | None = None
         self._standing: dict[str, RegisteredSite] = {}
         self._registered: LRUCache[frozenset[str], RegisteredSites] = LRUCache(_GROUPS_KEPT)
+        self._chosen: LRUCache[object, Chosen] = LRUCache(_GROUPS_KEPT)
         self._tables: dict[tuple[str, str | None], str] = {}
         self._bounds: dict[str, LRUCache[str, int]] = {}
         self._bounds_lock = threading.Lock()
@@ -238,6 +250,7 @@ class Roster:
         (self.unprofiled.add if is_unprofiled else self.unprofiled.discard)(site)
         self._columns = None
         self._registered.clear()
+        self._chosen.clear()
 
     def _is_out(self, site: str) -> bool:
         return bool(self.log(site).standing("withdrawal", "removal"))
@@ -264,12 +277,19 @@ class Roster:
     def members(self) -> dict[str, SiteMembership]:
         return {site: member for site, member in self.sites.items() if site not in self.withdrawn}
 
-    def participants(self, question: Question) -> Participants:
-        """The question's sites. Each counts at its table's size, until it tells its cohort's or
-        is bounded."""
-        return {
-            site: self.uncounted(site, Participant(0)) for site in self.members() if question.includes(site)
-        }
+    def chosen_by(self, question: Question) -> Chosen:
+        if (key := (question.sites, question.is_omop)) not in self._chosen:
+            members = {site: each for site, each in self.members().items() if question.includes(site)}
+            participants = {site: self.uncounted(site, Participant(0)) for site in members}
+            members = {site: each for site, each in members.items() if each.is_omop == question.is_omop}
+            declared = {site: each.declared for site, each in members.items() if each.declared}
+            guesses = {site: each.guesses for site, each in members.items()}
+            self._chosen[key] = Chosen(
+                participants,
+                records.encode(ParticipantList(participants=participants)),
+                Hospitals(self.among(members), declared, guesses) if members else None,
+            )
+        return self._chosen[key]
 
     def uncounted(
         self, site: str, participant: Participant, pinned: SiteMembership | None = None

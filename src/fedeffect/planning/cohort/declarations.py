@@ -1,11 +1,13 @@
 """Adds what the hospitals have declared to a study's dictionary, and lists what is still a guess."""
 
+import threading
 import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import ParamSpec, TypeVar
 
-from msgspec import structs
+from cachetools import LRUCache, cached
+from msgspec import msgpack, structs
 
 from fedeffect.dictionary.declarations import Declarations
 from fedeffect.dictionary.guesses import Guess, ListedGuess
@@ -20,34 +22,97 @@ from fedeffect.study.model import Question, StudyError
 from fedeffect.study.roles import every_test, measures, operands, uses
 from fedeffect.study.spelling import some_of
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 MOST_LISTED, MOST_NAMED = 100, 12  # guesses, and sites for each, which bound a study's record
 _ADJUSTED = {"covariate", "modifier", "proxy", "cluster"}  # in these a blank is one more value
+_COLUMNS_KEPT = 1024
+_NOTHING = Declarations()
 
 
-def with_declarations(
-    question: Question, entries: Dictionary, sites: RegisteredSites, declared: Mapping[str, Declarations]
-) -> Dictionary:
-    """A hospital's word on its own table comes before the network's, but for the dictionary's `at`."""
-    if question.is_omop or not declared:
-        return entries
-    study, columns = _Uses(question), {}
-    for column in study.roles:
-        entry = _with_notes(column, entries.entry(column), declared, is_needed=column in study.scaled)
-        # A study that tests for a blank says itself what one means, so none may become zero.
-        wanted = ("zero",) * (column not in study.tested_for_blanks)
-        wanted += ("unknown", "none") * study.reads_blanks(column)
-        own = {site: each.of(column).blank for site, each in declared.items()}
-        if meanings := {site: blank for site, blank in own.items() if blank in wanted}:
-            described = sites.descriptions(column)
-            with_blanks = (site for site in sites.sites if site not in described or described[site].blanks)
-            blank, exceptions = _usual({site: meanings.get(site, entry.blank) for site in with_blanks})
-            entry = structs.replace(entry, blank=blank, blank_at=exceptions)
-        columns[column] = entry
-    rows = {site: (declared[site].row if site in declared else None) or entries.row for site in sites.sites}
-    row, row_at = _usual(rows)
-    return structs.replace(entries, columns=columns, row=row, row_at=row_at).about(columns)
+class Hospitals:
+    """What a study's sites have registered, declared, and guessed in order to read their sources.
+
+    A column takes a pass over all of them, and most studies use it alike, so its findings are kept.
+    """
+
+    def __init__(
+        self,
+        sites: RegisteredSites,
+        declared: Mapping[str, Declarations],
+        of_loading: Mapping[str, Sequence[Guess]],
+    ) -> None:
+        self._sites, self._declared, self._of_loading = sites, declared, of_loading
+        self._entry, self._doubts = _remembered(self._declared_entry), _remembered(self._doubts_of)
+
+    def with_declarations(self, question: Question, entries: Dictionary) -> Dictionary:
+        """A hospital's word on its own table comes before the network's, but for the dictionary's `at`."""
+        if question.is_omop or not self._declared:
+            return entries
+        study, columns = _Uses(question), {}
+        for column in study.roles:
+            # A study that tests for a blank says itself what one means, so none may become zero.
+            wanted = ("zero",) * (column not in study.tested_for_blanks)
+            wanted += ("unknown", "none") * study.reads_blanks(column)
+            columns[column] = self._entry(column, entries.entry(column), column in study.scaled, wanted)
+        rows = {site: self._declared.get(site, _NOTHING).row or entries.row for site in self._sites.sites}
+        row, row_at = _usual(rows)
+        return structs.replace(entries, columns=columns, row=row, row_at=row_at).about(columns)
+
+    def _declared_entry(self, column: str, entry: Entry, is_scaled: bool, wanted: Sequence[str]) -> Entry:
+        entry, sites = _with_notes(column, entry, self._declared, is_needed=is_scaled), self._sites
+        own = {site: each.of(column).blank for site, each in self._declared.items()}
+        if not (meanings := {site: blank for site, blank in own.items() if blank in wanted}):
+            return entry
+        described = sites.descriptions(column)
+        with_blanks = (site for site in sites.sites if site not in described or described[site].blanks)
+        blank, exceptions = _usual({site: meanings.get(site, entry.blank) for site in with_blanks})
+        return structs.replace(entry, blank=blank, blank_at=exceptions)
+
+    def guesses(self, question: Question, entries: Dictionary, catalog: Catalog) -> tuple[ListedGuess, ...]:
+        """`entries` already have the declarations."""
+        study = _Uses(question)
+        found: dict[Guess, list[str]] = defaultdict(list)
+        for site in filter(self._of_loading.get, self._sites.sites):
+            for each in self._of_loading[site]:
+                is_used = question.is_omop or each.column is None or each.column in study.roles
+                if is_used and not (each.setting == "row" and entries.row_for(site)):
+                    found[each].append(site)
+        if not question.is_omop:
+            found |= _of_words(question, entries, catalog)
+            for column in study.roles:
+                wanted = study.doubts(column)
+                if len(self._sites.sites) == 1 or any(o.kind in TEMPORAL for o in catalog.get(column, ())):
+                    wanted.discard("unit")
+                for doubt, names in self._doubts(column, wanted, entries.entry(column)).items():
+                    found[guess(column, doubt)] = names
+        return tuple(
+            ListedGuess(**structs.asdict(each), sites=tuple(sorted(names[:MOST_NAMED])), site_count=len(names))
+            for each, names in [*found.items()][:MOST_LISTED]
+        )
+
+    def _doubts_of(self, column: str, wanted: set[Doubt], entry: Entry) -> Mapping[Doubt, list[str]]:
+        described, found = self._sites.descriptions(column), defaultdict[Doubt, list[str]](list)
+        for name, site in self._sites.sites.items():
+            own = described.get(name)
+            is_absent = site.columns is not None and column not in site.columns
+            if entry.is_lacking_at(name) or not (own or is_absent):
+                continue
+            for doubt in doubts(own, self._declared.get(name, _NOTHING).of(column)):
+                is_settled = entry.blank_for(name) if doubt == "blanks" else entry.is_checked_at(name)
+                if doubt in wanted and not is_settled:
+                    found[doubt].append(name)
+        return found
+
+
+def _remembered(work: Callable[P, T]) -> Callable[P, T]:
+    """For any thread, and for arguments that have no hash."""
+
+    def key(*arguments: object) -> bytes:
+        return msgpack.encode(arguments, order="deterministic")
+
+    return cached(LRUCache(_COLUMNS_KEPT), key, threading.Lock())(work)
 
 
 def _usual(values: Mapping[str, T | None]) -> tuple[T | None, dict[str, T | None]]:
@@ -110,62 +175,6 @@ class _Uses:
             "unit": column in self.scaled,
         }
         return {doubt for doubt, bears in bearing.items() if bears}
-
-
-def listed_guesses(
-    question: Question,
-    entries: Dictionary,
-    sites: RegisteredSites,
-    declared: Mapping[str, Declarations],
-    of_loading: Mapping[str, Sequence[Guess]],
-    catalog: Catalog,
-) -> tuple[ListedGuess, ...]:
-    """`entries` already have the declarations. `of_loading` has what each site guessed to read its source."""
-    study = _Uses(question)
-    found: dict[Guess, list[str]] = defaultdict(list)
-    for site in sites.sites:
-        for each in of_loading.get(site, ()):
-            is_used = question.is_omop or each.column is None or each.column in study.roles
-            if is_used and not (each.setting == "row" and entries.row_for(site)):
-                found[each].append(site)
-    if not question.is_omop:
-        found |= _of_words(question, entries, catalog)
-        for column in study.roles:
-            wanted = study.doubts(column)
-            if len(sites.sites) == 1 or any(offer.kind in TEMPORAL for offer in catalog.get(column, ())):
-                wanted.discard("unit")
-            for doubt, names in _of_column(column, wanted, entries.entry(column), sites, declared):
-                found[guess(column, doubt)] = names
-    return tuple(
-        ListedGuess(**structs.asdict(each), sites=tuple(sorted(names[:MOST_NAMED])), site_count=len(names))
-        for each, names in [*found.items()][:MOST_LISTED]
-    )
-
-
-def _of_column(
-    column: str,
-    wanted: set[Doubt],
-    entry: Entry,
-    sites: RegisteredSites,
-    declared: Mapping[str, Declarations],
-) -> Iterable[tuple[Doubt, list[str]]]:
-    described, found = sites.descriptions(column), defaultdict[Doubt, list[str]](list)
-    is_only_adjusted = wanted <= {"lacking"}
-    for name, site in sites.sites.items():
-        own = described.get(name)
-        if own and is_only_adjusted and own.kind != Kind.BLANK:  # as nearly always, so it is kept quick
-            continue
-        is_absent = site.columns is not None and column not in site.columns
-        if entry.is_lacking_at(name) or not (own or is_absent):
-            continue
-        for doubt in doubts(own, declared.get(name, _NOTHING).of(column)):
-            is_settled = entry.blank_for(name) if doubt == "blanks" else entry.is_checked_at(name)
-            if doubt in wanted and not is_settled:
-                found[doubt].append(name)
-    return found.items()
-
-
-_NOTHING = Declarations()
 
 
 def _of_words(question: Question, entries: Dictionary, catalog: Catalog) -> Iterator[tuple[Guess, list[str]]]:
