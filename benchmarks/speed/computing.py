@@ -115,9 +115,9 @@ class Replay:
         opening = self._stored(self._open(asked, request, summaries, paths)) if has_sums(asked) else None
         if not round.final:
             with self._timing("Adding up and planning"):
-                return jobs.following(round, request, self._stored(memo), paths, opening)
+                return jobs.following(request, paths, opening, round, self._stored(memo))
         with self._timing("Combining"):
-            estimate = jobs.estimate(request, paths, (), opening)
+            estimate = jobs.estimate(request, paths, opening, ())
         self.bytes["The last opening"] = opening.stat().st_size
         self.bytes["The estimate"] = len(estimate)
         return Estimate.decode(estimate)

@@ -67,6 +67,9 @@ class ToyCompute:
     async def first(self, question, registered=None, dry_run=False, analyst=""):
         return EncodedStep("profile", canonical_json([question]), b"memo", None, False)
 
+    async def read_ahead(self, round, summaries):
+        pass
+
     async def next(self, round, summaries, opening):
         read = await self._read(summaries)
         step = STEPS[STEPS.index(round.step) + 1]

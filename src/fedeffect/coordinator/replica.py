@@ -68,7 +68,7 @@ class Coordinator:
             ledger,
             ledger_cache,
             answer_store,
-            Segments(ledger, ledger_cache, answer_store, self.gossip),
+            Segments(ledger, ledger_cache, answer_store, self.gossip, compute),
             presence,
             self.gossip,
             seats,

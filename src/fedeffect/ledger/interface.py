@@ -129,8 +129,11 @@ class Ledger(Protocol):
     async def file_path(self, digest: str) -> Path:
         """As `read_file`, but leaves the checked file on disk for streaming or for another process."""
 
-    async def file_paths(self, digests: Mapping[str, str]) -> dict[str, Path]:
-        """As `file_path`, for many named files at once. `MissingFile` names all that are lost."""
+    async def file_paths(self, digests: Collection[str], *, checked: bool = True) -> dict[str, Path]:
+        """As `file_path`, for many at once. `MissingFile` names all that are lost.
+
+        Unless they are `checked`, one that is already here may be damaged.
+        """
 
     async def fetch_files(self, digests: Collection[str], holder: str) -> Collection[str]:
         """As `copy_files`, but a power cut may take them."""

@@ -4,7 +4,7 @@ The times and limits here are judgements, which trade riding out a short fault a
 """
 
 import asyncio
-from collections.abc import AsyncIterable, Awaitable, Callable, Collection, Mapping
+from collections.abc import AsyncIterable, Awaitable, Callable, Collection
 from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
@@ -411,11 +411,11 @@ class Replica:
         return {digest: content for digest, content in found.items() if content is not None}
 
     async def file_path(self, digest: str) -> Path:
-        return (await self.file_paths({"": digest}))[""]
+        return (await self.file_paths([digest]))[digest]
 
-    async def file_paths(self, digests: Mapping[str, str]) -> dict[str, Path]:
-        await self.copies.ensure_sound([*map(check_digest, digests.values())])
-        return {name: self.copies.files.path(digest) for name, digest in digests.items()}
+    async def file_paths(self, digests: Collection[str], *, checked: bool = True) -> dict[str, Path]:
+        await (self.copies.ensure_sound if checked else self.copies.demand)([*map(check_digest, digests)])
+        return {digest: self.copies.files.path(digest) for digest in digests}
 
     async def fetch_files(self, digests: Collection[str], holder: str) -> Collection[str]:
         return await self.copies.download([*map(check_digest, digests)], [holder])

@@ -17,15 +17,14 @@ from fedeffect.combining.totals.carrying import Scale, factors_between
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
 from fedeffect.combining.totals.judging.faults import is_impossible
-from fedeffect.combining.totals.judging.judge import own_reading
 from fedeffect.combining.totals.judging.unadjusted_bias import Weighed
 from fedeffect.combining.totals.network import Network, mixed, widened
 from fedeffect.combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
+from fedeffect.combining.totals.own import own_sums
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.transfer.posterior import LowRank
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Z_95, Floats, floats, t_quantile, total
-from fedeffect.exact.message import sha256
 from fedeffect.messages.protocol import NonContributor
 
 UNOPENED = "It answered, but its batch of sites has too few patients in an arm for their total to be opened."
@@ -45,9 +44,9 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
     like_any = _like_any(network)
     corrections = _borrowed_corrections(network)
     for site in network.summaries:
-        encoded = network.summaries[site].encode()
+        own = own_sums(network.request, site, network.summaries[site])
         rows = contributing.get(site, network.rows_of(site))
-        entry = Site(site, "included", rows=rows, summary=sha256(encoded), summary_bytes=len(encoded))
+        entry = Site(site, "included", rows=rows, summary=own.digest, summary_bytes=own.size)
         if site not in contributing:
             reason = network.agreement.verdicts.excluded.get(site, UNOPENED)
             entry = structs.replace(
@@ -242,7 +241,7 @@ def _at_their_baselines(network: Network, like: Interval, entries: Sequence[Site
     times = np.ones((len(missing), len(Scale)))
     for row, entry in zip(times, missing, strict=True):
         summary = network.summaries.get(entry.site)
-        own = own_reading(network.request, entry.site, summary) if summary else None
+        own = own_sums(network.request, entry.site, summary).reading if summary else None
         if own and own.headline and not is_impossible(own.headline):
             row[:] = factors_between(own.headline, network.face_value)
     rows = floats([entry.expected_rows or 0 for entry in missing])

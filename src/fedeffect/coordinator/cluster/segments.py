@@ -8,15 +8,18 @@ are synced, on a majority, before their sites are told. The constants are judgem
 import asyncio
 from collections import deque
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from fedeffect.coordinator.cluster.gossip import BEAT_S, Gossip
-from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, RoundKey
+from fedeffect.coordinator.compute.interface import Compute, ComputeError, for_analyst
+from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, RoundKey, slices_of
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
-from fedeffect.coordinator.state.packs import put_pack
+from fedeffect.coordinator.state.packs import located, put_pack
 from fedeffect.ledger import Ledger, Request, Unavailable
+from fedeffect.study.model import StudyError
 
 SEGMENT_BYTES, SEGMENT_ANSWERS = 2 << 20, 256
 SMALL_BYTES = 64 << 10
@@ -60,9 +63,11 @@ class _Arrival:
 
 
 class Segments:
-    def __init__(self, ledger: Ledger, ledger_cache: LedgerCache, store: AnswerStore, gossip: Gossip) -> None:
+    def __init__(
+        self, ledger: Ledger, ledger_cache: LedgerCache, store: AnswerStore, gossip: Gossip, compute: Compute
+    ) -> None:
         self._ledger, self._mesh, self._ledger_cache = ledger, ledger.mesh, ledger_cache
-        self._store, self._gossip = store, gossip
+        self._store, self._gossip, self._compute = store, gossip, compute
         self._waiting: dict[RoundKey, deque[_Arrival]] = {}
         self._mesh.serve(Segment, self.keep)
 
@@ -181,11 +186,22 @@ class Segments:
             raise Unavailable("a summary has been lost")
         held = [self._store.take(entry) for entry in segment.entries]
         if segment.is_final:
+            if segment.entries[-1].slice and self._gossip.rank(round.study) == 0:
+                self._mesh.tasks.spawn(self._read_ahead(round, held))
             if lost := await self._ledger.copy_files(_files(held), segment.holder):
                 self._store.lose(round, lost)
                 raise Unavailable("a summary has been lost")
             await self._store.log.secure(held)
         return [replace(entry, parcel=None) for entry in held]
+
+    async def _read_ahead(self, key: RoundKey, entries: Sequence[AnswerEntry]) -> None:
+        """Only where answers crowd into packs. Any error is met again when the round closes."""
+        if (active := self._ledger_cache.active.get(key.study)) and active.key == key and active.stage.round:
+            for_analyst.set(active.submitted.owner)
+            located.set(slices_of(entries))
+            with suppress(ComputeError, StudyError):
+                summaries = {entry.site: entry.summary for entry in entries if entry.summary}
+                await self._compute.read_ahead(active.stage.round, summaries)
 
 
 def _is_wanted(arrival: _Arrival) -> bool:

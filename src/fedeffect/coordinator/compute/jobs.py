@@ -1,4 +1,8 @@
-"""What runs in a worker process. Summaries are read from disk one at a time, as they are wanted."""
+"""What runs in a worker process. Summaries are read from disk one at a time, as they are wanted.
+
+A worker holds what it has read of its last Score round and of its last other round, since the pool gives it
+the same round's next job.
+"""
 
 import gc
 import multiprocessing
@@ -6,11 +10,9 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
 import threadpoolctl
 
 from fedeffect.combining import dry_run as combining_dry_run
@@ -19,6 +21,7 @@ from fedeffect.combining.combine import combine
 from fedeffect.combining.estimate.types import Estimate
 from fedeffect.combining.totals import misfit
 from fedeffect.combining.totals.judging.judge import forget_judgement
+from fedeffect.combining.totals.own import own_sums
 from fedeffect.coordinator.compute.grouping import groups_of
 from fedeffect.coordinator.compute.interface import (
     ComputeError,
@@ -32,6 +35,7 @@ from fedeffect.disclosure.sealing.batches import raised_by_budgets
 from fedeffect.disclosure.sealing.merging import counting
 from fedeffect.disclosure.sealing.totals import impossible_in, totals_of
 from fedeffect.exact.message import Message, sha256
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import ImpossibleTotal, NonContributor, NotEstimable
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label, is_sealed
@@ -50,12 +54,34 @@ _HELD_BYTES = 64 << 20
 Paths = Mapping[str, Extent]
 
 
+class _Round:
+    def __init__(self, path: Path) -> None:
+        self.path, self.request = path, _read(path)
+        self.is_score = header_of(self.request).step == "score"
+        self.summaries: dict[tuple[str, str], Message] = {}
+
+
+_held: dict[bool, _Round] = {}
+
+
 class _Summaries(Mapping[str, Message]):
-    def __init__(self, paths: Paths) -> None:
-        self._paths = paths
+    def __init__(self, request: Path, paths: Paths, *, is_last: bool = False) -> None:
+        """After a round's last job only Score's stay, for a late version, and not if they are bulky."""
+        round = next((each for each in _held.values() if each.path == request), None) or _Round(request)
+        _held[round.is_score] = self._round = round
+        self._paths, self.request = dict(sorted(paths.items())), round.request
+        sizes = (each.size if each.size >= 0 else each.path.stat().st_size for each in paths.values())
+        self._is_bulky = sum(sizes) > _HELD_BYTES
+        if is_last and (self._is_bulky or not round.is_score):
+            del _held[round.is_score]
 
     def __getitem__(self, site: str) -> Message:
-        return _read(self._paths[site])
+        held, key = self._round.summaries, (site, self._paths[site].digest)
+        if self._is_bulky and not self._round.is_score:
+            return _read(self._paths[site])
+        if key not in held:
+            held[key] = _read(self._paths[site])
+        return held[key]
 
     def __contains__(self, site: object) -> bool:
         return site in self._paths
@@ -102,8 +128,16 @@ def first(
     return _plan(first_step(question, registered, dry_run))
 
 
+def read_ahead(request: Path, summaries: Paths) -> None:
+    """Does the work on some answers to Score that needs none of the others."""
+    answers = _Summaries(request, summaries)
+    for site, summary in answers.items() if header_of(answers.request).totals else ():
+        own_sums(PooledScore.read(answers.request), site, summary)
+
+
 def sealed_sites(request: Path, summaries: Paths) -> list[SealedSites]:
-    sections = answered(*_round(request, tuple(sorted(summaries.items()))))
+    answers = _Summaries(request, summaries)
+    sections = answered(answers.request, answers)
     return [_sealed_sites(*section, place) for place, section in enumerate(sections)]
 
 
@@ -122,42 +156,39 @@ def _sealed_sites(asked: Message, answers: Mapping[str, Message], place: int) ->
 
 
 def impossible(request: Path, summaries: Paths, probes: Path) -> list[str]:
-    return impossible_in(_read(request), _Summaries(summaries), _read(probes))
+    answers = _Summaries(request, summaries)
+    return impossible_in(answers.request, answers, _read(probes))
 
 
-def following(
-    round: Round, request: Path, memo: Path, summaries: Paths, opening: Path | None = None
-) -> EncodedStep:
-    asked, answers = _round(request, tuple(sorted(summaries.items())))
-    _round.cache_clear()
-    totals = totals_of(asked, answers, _read(opening) if opening else None)
-    step = Step(round.step, asked, round.asked, _read(memo), round.final, totals=totals)
+def following(request: Path, summaries: Paths, opening: Path | None, round: Round, memo: Path) -> EncodedStep:
+    answers = _Summaries(request, summaries, is_last=True)
+    totals = totals_of(answers.request, answers, _opening(opening))
+    step = Step(round.step, answers.request, round.asked, _read(memo), round.final, totals=totals)
     return _plan(next_step(step, answers))
 
 
 def estimate(
-    request: Path, summaries: Paths, non_contributors: Sequence[NonContributor], opening: Path | None = None
+    request: Path, summaries: Paths, opening: Path | None, non_contributors: Sequence[NonContributor]
 ) -> bytes:
-    asked, answers = _round(request, tuple(sorted(summaries.items())))
+    answers = _Summaries(request, summaries, is_last=True)
     try:
-        return combine(asked, answers, non_contributors, _read(opening) if opening else None).encode()
+        return combine(answers.request, answers, non_contributors, _opening(opening)).encode()
     finally:
-        _round.cache_clear()
         forget_judgement()
 
 
 def misfits(
     request: Path, summaries: Paths, opening: Path | None, estimate: bytes, missed: Sequence[str]
 ) -> list[str]:
-    asked, answers = _read(request), dict(_Summaries(summaries))
-    totals = totals_of(asked, answers, _read(opening) if opening else None)
-    return misfit.misfits(asked, answers, totals, msgspec.json.decode(estimate, type=Estimate), missed)
+    answers = _Summaries(request, summaries, is_last=True)
+    totals, found = totals_of(answers.request, answers, _opening(opening)), Estimate.decode(estimate)
+    return misfit.misfits(answers.request, answers, totals, found, missed)
 
 
 def count(request: Path, summaries: Paths, opening: Path | None) -> tuple[dict[str, Any], Any]:
-    asked, answers = _read(request), _Summaries(summaries)
-    totals = totals_of(asked, answers, _read(opening) if opening else None)
-    return combining_dry_run.count(question_of(asked), answers, totals)
+    answers = _Summaries(request, summaries, is_last=True)
+    totals = totals_of(answers.request, answers, _opening(opening))
+    return combining_dry_run.count(question_of(answers.request), answers, totals)
 
 
 def attempt(job: Callable[..., T], *arguments: object) -> T:
@@ -191,19 +222,14 @@ def bundle(
     )
 
 
-@lru_cache(maxsize=1)
-def _round(request: Path, summaries: tuple[tuple[str, Extent], ...]) -> tuple[Message, Mapping[str, Message]]:
-    """Summaries are held, since the worker that groups them usually reads them next, unless bulky."""
-    asked = _read(request)
-    answers = _Summaries(dict(summaries))
-    size = sum(each.size if each.size >= 0 else each.path.stat().st_size for _, each in summaries)
-    return asked, dict(answers) if header_of(asked).step == "score" or size <= _HELD_BYTES else answers
-
-
 def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
     sealed = has_sums(step.request)
     return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
+
+
+def _opening(path: Path | None) -> Message | None:
+    return _read(path) if path else None
 
 
 def _read(path: Path | Extent) -> Message:

@@ -5,13 +5,15 @@ import logging
 import multiprocessing
 import os
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
 from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Any, TypeVar
+
+from cachetools import LRUCache
 
 from fedeffect.coordinator.compute import jobs
 from fedeffect.coordinator.compute.interface import for_analyst
@@ -104,6 +106,7 @@ class ProcessPool:
         self._places = asyncio.Semaphore(size)
         self._lanes: defaultdict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(size))
         self._idle: list[_Worker] = []
+        self._had: LRUCache[Hashable, _Worker] = LRUCache(4 * size)
         self._jobs: set[asyncio.Task[Any]] = set()
         self._workers: set[_Worker] = set()
         self._warming: asyncio.Task[None] | None = None
@@ -117,14 +120,15 @@ class ProcessPool:
         elif self._warming is None or self._warming.done():
             self._warming = asyncio.create_task(self._keep_trying())
 
-    async def run(self, job: Callable[..., T], *arguments: Any) -> T:
+    async def run(self, job: Callable[..., T], *arguments: Any, topic: Hashable = None) -> T:
         """A caller that gives up leaves its job running, since the worker is busy until it ends.
 
         An analyst has no more jobs in hand than there are workers, so nobody queues behind another's backlog.
+        A job goes to the worker that last had its `topic`, if that is idle, or else to the one idle longest.
         """
         async with self._lanes[for_analyst.get()]:
             await self._places.acquire()
-            self._jobs.add(task := asyncio.create_task(self._attempt(job, *arguments)))
+            self._jobs.add(task := asyncio.create_task(self._attempt(topic, job, *arguments)))
             task.add_done_callback(self._finished)
             return await asyncio.shield(task)
 
@@ -162,9 +166,9 @@ class ProcessPool:
         self.fault = None
         return worker
 
-    async def _attempt(self, job: Callable[..., T], *arguments: Any) -> T:
+    async def _attempt(self, topic: Hashable, job: Callable[..., T], *arguments: Any) -> T:
         self._drop(*(worker for worker in self._idle if not worker.is_alive()))
-        worker = self._idle.pop() if self._idle else await self._start()
+        worker = self._had[topic] = self._take_idle(self._had.get(topic)) or await self._start()
         try:
             return await worker.run(jobs.attempt, job, *arguments)
         except _Hung:
@@ -181,6 +185,9 @@ class ProcessPool:
         finally:
             if worker in self._workers:
                 self._idle.append(worker)
+
+    def _take_idle(self, best: _Worker | None) -> _Worker | None:
+        return self._idle.pop(self._idle.index(best) if best in self._idle else 0) if self._idle else None
 
     def _drop(self, *workers: _Worker) -> None:
         for worker in workers:

@@ -6,10 +6,11 @@ The caches' sizes and the other limits are judgements, which trade memory agains
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from cachetools import TTLCache
 
@@ -18,7 +19,6 @@ from fedeffect.coordinator.compute import jobs
 from fedeffect.coordinator.compute.interface import (
     ComputeError,
     EncodedStep,
-    Extent,
     SealedSites,
     Summaries,
     WorkersKeepDying,
@@ -70,6 +70,7 @@ class Workers:
         self._deaths: TTLCache[str, int] = TTLCache(SIZES_CACHED, DEATHS_REMEMBERED_S)
         self._threads = Threads(ANALYSTS_AT_ONCE, "aside")
         self._lanes: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     @property
     def fault(self) -> str | None:
@@ -96,9 +97,11 @@ class Workers:
         """Runs in a thread and not a worker, since it is quick and a submission waits for it."""
         return await self.aside(analyst, partial(jobs.first, question, registered, dry_run))
 
+    async def read_ahead(self, round: Round, summaries: Summaries) -> None:
+        await self._on_round(jobs.read_ahead, round, summaries)
+
     async def sealed_sites(self, round: Round, summaries: Summaries) -> Sequence[SealedSites]:
-        request = await self._ledger.file_path(round.request)
-        return await self._run(jobs.sealed_sites, request, await self._extents(summaries))
+        return await self._on_round(jobs.sealed_sites, round, summaries)
 
     async def shares(self, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
         """Runs in a thread, since another coordinator's study must not queue behind this one's planner."""
@@ -106,17 +109,12 @@ class Workers:
         return await asyncio.to_thread(_shares, request, wanted, fixed, addressee)
 
     async def impossible_sites(self, round: Round, summaries: Summaries, probes: str) -> list[str]:
-        request, paths = await self._ledger.file_path(round.request), await self._extents(summaries)
-        return await self._run(jobs.impossible, request, paths, await self._path(probes))
+        return await self._on_round(jobs.impossible, round, summaries, await self._path(probes))
 
     async def next(self, round: Round, summaries: Summaries, opening: str | None) -> EncodedStep:
         async def plan() -> EncodedStep:
-            request, memo = (
-                await self._ledger.file_path(round.request),
-                await self._ledger.file_path(round.memo),
-            )
-            paths = await self._extents(summaries)
-            return await self._run(jobs.following, round, request, memo, paths, await self._path(opening))
+            opened, memo = await asyncio.gather(self._path(opening), self._path(round.memo))
+            return await self._on_round(jobs.following, round, summaries, opened, round, memo)
 
         return await self._plans.get(sha256(canonical_json([round, summaries, opening])), plan)
 
@@ -127,11 +125,9 @@ class Workers:
         non_contributors: Sequence[NonContributor],
         opening: str | None,
     ) -> bytes:
-        paths = await self._extents(summaries)  # even for a repeat: a lost one must be asked for
-
         async def estimate() -> bytes:
-            request = await self._ledger.file_path(round.request)
-            return await self._run(jobs.estimate, request, paths, non_contributors, await self._path(opening))
+            opened = await self._path(opening)
+            return await self._on_round(jobs.estimate, round, summaries, opened, non_contributors)
 
         return await self._estimates.get(
             sha256(canonical_json([round.request, summaries, non_contributors, opening])), estimate
@@ -140,16 +136,14 @@ class Workers:
     async def misfits(
         self, round: Round, summaries: Summaries, opening: str | None, estimate: bytes, missed: Sequence[str]
     ) -> list[str]:
-        request = await self._ledger.file_path(round.request)
-        paths = await self._extents(summaries)
-        return await self._run(jobs.misfits, request, paths, await self._path(opening), estimate, missed)
+        return await self._on_round(
+            jobs.misfits, round, summaries, await self._path(opening), estimate, missed
+        )
 
     async def count(
         self, round: Round, summaries: Summaries, opening: str | None
     ) -> tuple[dict[str, Any], Any]:
-        request = await self._ledger.file_path(round.request)
-        paths = await self._extents(summaries)
-        return await self._run(jobs.count, request, paths, await self._path(opening))
+        return await self._on_round(jobs.count, round, summaries, await self._path(opening))
 
     async def summary_bytes(self, round: Round, site: str) -> int:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""
@@ -167,8 +161,24 @@ class Workers:
             return _inspect(round, request, site, content)
         return await asyncio.to_thread(_inspect, round, request, site, content)
 
-    async def _extents(self, summaries: Summaries) -> dict[str, Extent]:
-        return await packs.extents(self._ledger, summaries, packs.located.get({}))
+    async def _on_round(self, job: Callable[..., T], round: Round, summaries: Summaries, *others: Any) -> T:
+        """A round's jobs take turns, so that one worker can do them all.
+
+        That checks each summary as it reads it. So their files are checked, and repaired, only if it fails.
+        """
+
+        async def attempt(*, checked: bool) -> T:
+            request = await self._ledger.file_path(round.request)
+            paths = await packs.extents(self._ledger, summaries, packs.located.get({}), checked=checked)
+            async with self._turns.setdefault(round.request, asyncio.Lock()):
+                return await self._run(job, request, paths, *others, topic=round.request)
+
+        try:
+            return await attempt(checked=False)
+        except Unavailable as error:
+            if not isinstance(error.__cause__, OSError):
+                raise
+        return await attempt(checked=True)
 
     async def _path(self, digest: str | None) -> Path | None:
         return await self._ledger.file_path(digest) if digest else None
@@ -180,9 +190,9 @@ class Workers:
 
         return (await self._requests.get(digest, read))[0]
 
-    async def _run(self, job: Callable[..., T], *arguments: Any) -> T:
+    async def _run(self, job: Callable[..., T], *arguments: Any, topic: Hashable = None) -> T:
         try:
-            return await self._pool.run(jobs.judged, job, *arguments)
+            return await self._pool.run(jobs.judged, job, *arguments, topic=topic)
         except WorkerDied as error:
             deaths = self._deaths.pop(key := sha256(repr((job, arguments)).encode()), 0) + 1
             if deaths >= DEATHS_IN_A_ROW and len(self._ledger.status().replicas) == 1:

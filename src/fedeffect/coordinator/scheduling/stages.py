@@ -27,7 +27,7 @@ from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
-from fedeffect.coordinator.state.answer_store import AnswerStore
+from fedeffect.coordinator.state.answer_store import AnswerStore, slices_of
 from fedeffect.coordinator.state.packs import Packed, Slice, index, located, pack, whole_packs
 from fedeffect.coordinator.state.records import (
     Answer,
@@ -373,7 +373,7 @@ class Stages:
         """
         summaries, silent = rounds.summaries(participants), participants.keys() - closing.answers.keys()
         others = rounds.non_contributors(participants, closing.excuses)
-        packed = await self._packed(active.stage, summaries.values())
+        packing = self._ledger.mesh.tasks.spawn(self._packed(active.stage, summaries.values()))
         opening, short, kin, _ = await self.opener.open(active, round, participants)
         unsealed = active.stopgaps() & kin & summaries.keys()
         to_seal = rounds.waiting_to_seal(short, unsealed) if unsealed else None
@@ -403,7 +403,10 @@ class Stages:
         if misfits:
             await self._replace_plan(active, round, participants, closing, Misfit(late, misfits))
             return
-        stage = await self._published(active, participants, estimate, closed=not silent)
+        stage, packed = (
+            await self._published(active, participants, estimate, closed=not silent),
+            await packing,
+        )
         if await self._still_holds(active, closing):
             version = (active.revises or active.stage).version + 1
             stage = replace(stage, version=version, opening=opening, packs=packed.packs)
@@ -414,8 +417,7 @@ class Stages:
         assert active.key is not None
         entries = self._answer_store.entries(active.key)
         news = (entry for site, entry in entries.items() if site not in active.counted)
-        slices = {entry.summary: entry.slice for entry in news if entry.summary and entry.slice}
-        located.set(slices | await index(self._ledger, active.stage.packs))
+        located.set({**slices_of(news), **await index(self._ledger, active.stage.packs)})
 
     async def _packed(self, stage: Stage, summaries: Collection[str]) -> Packed:
         """The files that the next version keeps. Most segments are among them as they are."""
@@ -440,8 +442,9 @@ class Stages:
 
     async def _is_register_unchanged(self, active: ActiveStudy, closing: Closing) -> bool:
         view, roster = await self._ledger.view_of(records.SITES, records.DECISIONS), self._roster
+        unread = {*view.added_since(roster.position)}
         return (
-            all(view.get(roster.next_key(site)) is None for site in closing.participants)
+            unread.isdisjoint(map(roster.next_key, closing.participants))
             and view.count(records.DECISIONS) <= len(roster.decisions)
             and active.basis(roster).has_the_consent_of(closing.basis)
         )

@@ -230,7 +230,9 @@ class StudyService:
             entries = hospitals.with_declarations(question, shared := entries_for(question, published))
             if len(canonical_json(entries)) > MAX_VALUE_BYTES // 4:
                 limit = f"the limit of {MAX_VALUE_BYTES >> 12} KiB"
-                raise Denied(413, f"The dictionary's entries for the study's columns are larger than {limit}.")
+                raise Denied(
+                    413, f"The dictionary's entries for the study's columns are larger than {limit}."
+                )
             check_study(question, catalog := columns.offered_to(study), shared)
             return entries, hospitals.guesses(question, entries, catalog)
 

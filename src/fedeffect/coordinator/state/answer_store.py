@@ -11,7 +11,7 @@ from typing import NamedTuple, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator.state.packs import Slice
+from fedeffect.coordinator.state.packs import Slice, Slices
 from fedeffect.coordinator.state.records import Answer
 from fedeffect.wire.committee import Parcel
 
@@ -56,6 +56,10 @@ class AnswerEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if self.answer == other.answer:
             return False
         return msgspec.json.encode(self.answer) > msgspec.json.encode(other.answer)
+
+
+def slices_of(entries: Iterable[AnswerEntry]) -> Slices:
+    return {entry.summary: entry.slice for entry in entries if entry.summary and entry.slice}
 
 
 class AnswerLog(Protocol):

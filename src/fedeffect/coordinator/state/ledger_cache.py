@@ -194,7 +194,7 @@ class LedgerCache:
             await asyncio.sleep(0)
         if self._loading:
             await asyncio.wait(list(self._loading.values()), timeout=LOAD_WAIT_S)
-        self._view = view
+        self._view, self.roster.position = view, view.position
         self.newest = next(iter(self.beyond(LAST, 1, older=True)), None)
         self.changed.wake()
 
@@ -217,7 +217,7 @@ class LedgerCache:
             elif key.startswith(Roster.PREFIXES) and (value := view.get(key)) is not None:
                 self.roster.apply(key, value)
         self._refresh_all(view, studies)
-        self._view = view
+        self._view, self.roster.position = view, view.position
         return view
 
     def _refresh(self, view: View, study: str, value: bytes) -> None:

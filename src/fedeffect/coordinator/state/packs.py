@@ -61,11 +61,13 @@ async def index(ledger: Ledger, packs: Iterable[str]) -> dict[str, Slice]:
     return found
 
 
-async def extents(ledger: Ledger, summaries: Mapping[str, str], slices: Slices) -> dict[str, Extent]:
+async def extents(
+    ledger: Ledger, summaries: Mapping[str, str], slices: Slices, *, checked: bool = True
+) -> dict[str, Extent]:
     """Each site's summary on this disk, for a worker. `MissingFile` names all the files that are lost."""
     places = {site: (digest, slices.get(digest)) for site, digest in summaries.items()}
     files = {part.pack if part else digest for digest, part in places.values()}
-    paths = await ledger.file_paths({file: file for file in sorted(files)})
+    paths = await ledger.file_paths(sorted(files), checked=checked)
     return {
         site: Extent(paths[part.pack], digest, part.start, part.size)
         if part

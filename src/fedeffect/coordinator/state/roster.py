@@ -12,7 +12,13 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from fedeffect.coordinator.state import records
-from fedeffect.coordinator.state.records import Participant, ParticipantList, Participants, SiteDecision, SiteMembership
+from fedeffect.coordinator.state.records import (
+    Participant,
+    ParticipantList,
+    Participants,
+    SiteDecision,
+    SiteMembership,
+)
 from fedeffect.coordinator.waiting import now
 from fedeffect.dictionary.model import NOTHING_DECLARED, Dictionary
 from fedeffect.exact.message import canonical_json, sha256
@@ -152,6 +158,8 @@ class Roster:
     PREFIXES = records.REVOKED, records.SITES, records.DECISIONS, records.TURNS
 
     def __init__(self) -> None:
+        self.position = 0
+        """It has taken in all the ledger's records up to there."""
         self.sites: dict[str, SiteMembership] = {}
         self.logs: dict[str, Log] = {}
         self.decisions: list[SiteDecision] = []

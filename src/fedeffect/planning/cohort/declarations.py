@@ -13,7 +13,6 @@ from fedeffect.dictionary.declarations import Declarations
 from fedeffect.dictionary.guesses import Guess, ListedGuess
 from fedeffect.dictionary.lines import add, dotted, line
 from fedeffect.dictionary.model import Dictionary, Entry, SiteNote
-from fedeffect.messages.cohort.description import Kind
 from fedeffect.messages.cohort.guesses import Doubt, doubts, guess
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.check import Catalog, unregistered_words
@@ -88,7 +87,9 @@ class Hospitals:
                 for doubt, names in self._doubts(column, wanted, entries.entry(column)).items():
                     found[guess(column, doubt)] = names
         return tuple(
-            ListedGuess(**structs.asdict(each), sites=tuple(sorted(names[:MOST_NAMED])), site_count=len(names))
+            ListedGuess(
+                **structs.asdict(each), sites=tuple(sorted(names[:MOST_NAMED])), site_count=len(names)
+            )
             for each, names in [*found.items()][:MOST_LISTED]
         )
 

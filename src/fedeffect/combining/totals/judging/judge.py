@@ -18,7 +18,6 @@ from collections.abc import Mapping
 from dataclasses import replace
 from functools import cache, lru_cache, partial
 
-from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.judging.agreement import Agreement
 from fedeffect.combining.totals.judging.faults import impossible_risks
 from fedeffect.combining.totals.judging.findings import Verdicts
@@ -26,10 +25,9 @@ from fedeffect.combining.totals.judging.missing_covariates import MissingCovaria
 from fedeffect.combining.totals.judging.reversed_coding import Reversals
 from fedeffect.combining.totals.judging.unlike_effects import sides, unlike_effects
 from fedeffect.combining.totals.judging.unseen_history import Divides
-from fedeffect.combining.totals.reading import Reading
+from fedeffect.combining.totals.own import own_sums
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
-from fedeffect.messages.score.traits import read_traits
 
 
 def judge(request: PooledScore, summaries: Mapping[str, Message]) -> Agreement:
@@ -57,13 +55,9 @@ def _judged(request: PooledScore, summaries: tuple[tuple[str, Message], ...]) ->
 
 
 def _unjudged(request: PooledScore, summaries: Mapping[str, Message]) -> Agreement:
-    effects = {}
-    traits = {}
-    for site, summary in summaries.items():
-        if (found := read_traits(site, summary)).sums:
-            traits[site] = found
-        if (reading := own_reading(request, site, summary)) and reading.headline:
-            effects[site] = reading
+    read = {site: own_sums(request, site, summary) for site, summary in summaries.items()}
+    traits = {site: its.traits for site, its in read.items() if its.traits.sums}
+    effects = {site: its.reading for site, its in read.items() if its.reading}
     own = {site: its.headline for site, its in effects.items() if its.headline}
     intercept = float(request.features.scales[0]) if request.features else 1.0
 
@@ -74,11 +68,3 @@ def _unjudged(request: PooledScore, summaries: Mapping[str, Message]) -> Agreeme
     # The models may have learned a bias from a scarce column's blanks, which must not explain it away.
     with_every_gap = cache(partial(compared, lambda _: math.inf))
     return compared(lambda sites: with_every_gap().division(sites))
-
-
-def own_reading(request: PooledScore, site: str, summary: Message) -> Reading | None:
-    plan = request.own_plan(summary)
-    if plan is None:
-        return None
-    totals = Pooled(plan, [request.own_total(site, summary, plan)])
-    return Reading(totals, request.encoding, 0.0, remedy=request.question.design.remedy)
