@@ -13,7 +13,9 @@ python -m benchmarks.speed.crowd machine FLEET WORK --role coordinator --index 0
 python -m benchmarks.speed.crowd machine FLEET WORK --role sites --index 0 --of 16
 python -m benchmarks.speed.crowd machine FLEET WORK --role client --queued 800 --for-s 1200
 
-The client prints its figures and ends. The others run until they get SIGTERM.
+The client prints its figures and ends. The others run until they get SIGTERM. `report` then says what each
+machine used. To try faults, give `--faults-s`, and cause them once the client says so. A coordinator that was
+killed starts from its own disk with `--again`.
 
 With fewer tables than sites, sites hold copies, and each seals its own sums. Copies add no evidence, so an
 error is judged against an interval that is widened by the square root of their number.
@@ -48,6 +50,7 @@ trial_options = hosts.together(
     click.option("--studies", default=3, help="These come first, one at a time."),
     click.option("--queued", default=0, help="Then keep this many pending."),
     click.option("--for-s", default=180.0, help="How long to keep them."),
+    click.option("--faults-s", default=0.0, help="And for how much longer, with figures of their own."),
     click.option("--audit-s", default=300.0, help="The longest that a phase's audits may take."),
     click.option("--wait-s", default=0.0),
     click.option("--covariates", default=50, help="With fewer, the estimates are confounded."),
@@ -69,14 +72,19 @@ def plan(fleet: Path, coordinators: str, port: int, **crowd: Any) -> None:
 
 @main.command()
 @hosts.machine_options
+@click.option("--again", is_flag=True, help="A coordinator keeps its disk.")
 @trial_options
-def machine(fleet: Path, work: Path, role: str, index: int, of: int, out: Path | None, **trial: Any) -> None:
+def machine(
+    fleet: Path, work: Path, role: str, index: int, of: int, out: Path | None, again: bool, **trial: Any
+) -> None:
     """Play one machine's part."""
     host = hosts.Host(Fleet(fleet.absolute()), work.absolute(), out or work, "crowd")
     if role == "coordinator":
-        with host.coordinating(index) as (home, pid):
+        with host.coordinating(index, again=again) as (home, pid):
             host.result(f"{home.path.name}.pid").write_text(str(pid))  # for a profiler
-            meter.keep(host.result(f"{home.path.name}.meter"), meter.CoordinatorMeter(home, pid).read)
+            meter.keep(
+                host.result(f"{home.path.name}.meter"), meter.CoordinatorMeter(home, pid).read, again=again
+            )
     elif role == "sites":
         host_sites(host, index, of)
     else:

@@ -20,13 +20,14 @@ from benchmarks.speed.crowd.network import ANALYSTS, LABS, Crowd, await_joining
 from benchmarks.speed.crowd.sites import Copy
 from benchmarks.speed.hosts import Host
 from benchmarks.speed.load import Load
-from benchmarks.speed.record import Record, Recorder, Start
+from benchmarks.speed.record import Read, Record, Recorder, Start
 from benchmarks.speed.report import report_reads, spread
 from benchmarks.speed.traffic import Arrival, broad
 from benchmarks.speed.trouble import Schedule
 
 SETTLING_S_A_SITE = 0.012  # coordinators then have the registrations ready, and know who is down
 PARTS = 5  # of a phase, whose rates show whether throughput holds
+STEP_S = 20  # of the table of a phase with faults
 
 
 class Phase(msgspec.Struct):
@@ -41,6 +42,7 @@ class Trial:
     studies: int
     queued: int
     for_s: float
+    faults_s: float
     audit_s: float
     wait_s: float
     covariates: int
@@ -52,21 +54,25 @@ class Trial:
         time.sleep(len(copies) * SETTLING_S_A_SITE)
         arrivals = self._arrivals(host.fleet)
         plans = {"in-turn": (islice(arrivals, self.studies), 1, None)} if self.studies else {}
-        plans |= {"queued": (arrivals, self.queued, self.for_s)} if self.queued else {}
+        plans |= {"queued": (arrivals, self.queued, self.for_s + self.faults_s)} if self.queued else {}
         host.work.mkdir(parents=True, exist_ok=True)
-        phases, records = [], []
+        phases, records = [], {}
         for name, plan in plans.items():
             record = uvloop.run(self._ask(host.fleet, host.work / f"{name}.jsonl", *plan))
-            published = sum(bool(outcome.versions) for outcome in record.outcomes)
-            phases.append(Phase(name, record.start.time, time.time(), published))
-            records.append(record)
+            records[name], began, ended = record, record.start.time, time.time()
+            calm_until = began + self.for_s if name == "queued" and self.faults_s else ended
+            spans = {name: (began, calm_until)} | (
+                {"faults": (calm_until, ended)} if calm_until < ended else {}
+            )
+            for title, span in spans.items():
+                phases.append(Phase(title, *span, len(_published(record, *span))))
+                _report_times(phases[-1], record, self.wait_s * any(copy.habit == "down" for copy in copies))
             host.result("phases.json").write_bytes(msgspec.json.encode(phases))
-            _report_times(phases[-1], record, self.wait_s * any(copy.habit == "down" for copy in copies))
         verdicts = []
-        for phase, record in zip(phases, records, strict=True):
+        for name, record in records.items():
             with suppress(TimeoutError):
                 uvloop.run(asyncio.wait_for(audit_all(host.fleet, record), self.audit_s))
-            print(f"{phase.name}: answers")
+            print(f"{name}: answers")
             verdicts.append(_report_answers(host, copies, record))
         return all(verdicts)
 
@@ -79,6 +85,8 @@ class Trial:
             async with Load(fleet, {"coverage": rule}, 0, recorder) as load:
                 start = Start(time.time(), Schedule.of(fleet, 0, 0, 0))
                 recorder.add(start)
+                if for_s and self.faults_s:
+                    print(f"faults may begin at Unix time {start.time + self.for_s:.0f}", flush=True)
                 with suppress(TimeoutError):
                     async with asyncio.timeout(for_s):
                         await load.run(arrivals, ANALYSTS, start.time, pending=pending)
@@ -93,17 +101,35 @@ class Trial:
             yield Arrival(0, n % ANALYSTS, widest[n % len(widest)], {"seed": n, "covariates": covariates})
 
 
+def _published(record: Record, began: float, ended: float) -> dict[str, tuple[float, float]]:
+    """When each first version between two Unix times came, and how long after its submission."""
+    firsts = ((each, each.versions[0].after_s) for each in record.outcomes if each.versions)
+    times = {each.id: (record.start.time + each.at_s + after_s, after_s) for each, after_s in firsts}
+    return {study: (at, after_s) for study, (at, after_s) in times.items() if began <= at < ended}
+
+
+def _reads(record: Record, began: float, ended: float) -> list[Read]:
+    return [read for read in record.reads if began <= record.start.time + read.at_s < ended]
+
+
 def _report_times(phase: Phase, record: Record, forced_s: float) -> None:
-    done = [outcome for outcome in record.outcomes if outcome.versions]
-    span_s = phase.ended - phase.began
+    span, span_s = (phase.began, phase.ended), phase.ended - phase.began
+    done, reads = _published(record, *span).values(), _reads(record, *span)
     print(f"{phase.name}: {len(done)} of {len(record.outcomes)} published in {span_s:.0f} s")
-    print("beyond the rule:", spread([outcome.versions[0].after_s - forced_s for outcome in done], "s"))
-    counts, _ = np.histogram([each.at_s + each.versions[0].after_s for each in done], PARTS, (0, span_s))
+    print("beyond the rule:", spread([after_s - forced_s for _, after_s in done], "s"))
+    counts, _ = np.histogram([at for at, _ in done], PARTS, span)
     rates = counts * PARTS * 3600 / span_s
     print(f"studies an hour: {rates.mean():.0f}, and over time", *rates.astype(int))
+    print("reads:", spread([1000 * read.took_s for read in reads], "ms"))
     for kind, is_published in (("pending", False), ("published", True)):
-        reads = [1000 * read.took_s for read in record.reads if bool(read.version) == is_published]
-        print(f"reads of {kind} studies:", spread(reads, "ms"), flush=True)
+        took_ms = [1000 * read.took_s for read in reads if bool(read.version) == is_published]
+        print(f"reads of {kind} studies:", spread(took_ms, "ms"), flush=True)
+    step_s = STEP_S if phase.name == "faults" else span_s / PARTS
+    for began in np.arange(*span, step_s) if phase.name != "in-turn" else ():
+        step = began, min(began + step_s, phase.ended)
+        took_ms = [1000 * read.took_s for read in _reads(record, *step)]
+        published = len(_published(record, *step))
+        print(f"  from {began - phase.began:4.0f} s: {published:3} published; reads", spread(took_ms, "ms"))
 
 
 def _report_answers(host: Host, copies: Sequence[Copy], record: Record) -> bool:

@@ -32,10 +32,12 @@ class Reading(msgspec.Struct):
     """Since the process began, by unit."""
     memory_mib: int
     kept: Amounts = {}
+    workers_mib: int = 0
+    descriptors: int = 0
 
 
-def keep(path: Path, read: Callable[[], Reading]) -> NoReturn:
-    with path.open("wb", buffering=0) as file:
+def keep(path: Path, read: Callable[[], Reading], *, again: bool = False) -> NoReturn:
+    with path.open("ab" if again else "wb", buffering=0) as file:
         while True:
             time.sleep(EVERY_S)
             file.write(msgspec.json.encode(read()) + b"\n")
@@ -45,10 +47,20 @@ def _used_s(process: psutil.Process) -> float:
     return round(sum(process.cpu_times()[:2]), 2)
 
 
+def _tcp_events() -> Amounts:
+    """Of the whole machine."""
+    names, counts = (
+        line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line
+    )
+    found = dict(zip(names, counts, strict=True))
+    return {"accepted": int(found["PassiveOpens"]), "segments resent": int(found["RetransSegs"])}
+
+
 def of_players(pids: Mapping[str, int]) -> Reading:
     players = list(map(psutil.Process, pids.values()))
     used = list(map(_used_s, players))
     totals = {"core-seconds": {"in all": sum(used), "in the busiest process": max(used)}}
+    totals["TCP events"] = _tcp_events()
     return Reading(time.time(), totals, sum(each.memory_info().rss for each in players) >> 20)
 
 
@@ -58,8 +70,11 @@ class CoordinatorMeter:
         self._counted_at = time.time()
 
     def read(self) -> Reading:
-        totals = {"core-seconds": self._core_seconds(), "MB": self._megabytes()}
+        totals = {"core-seconds": self._core_seconds(), "MB": self._megabytes(), "TCP events": _tcp_events()}
         reading = Reading(time.time(), totals, self._node.memory_info().rss >> 20)
+        with suppress(psutil.NoSuchProcess):
+            reading.workers_mib = sum(each.memory_info().rss for each in self._node.children()) >> 20
+        reading.descriptors = self._node.num_fds()
         if reading.time > self._counted_at + KEPT_EVERY_S:
             reading.kept = kept(self._home)
             self._counted_at = reading.time
@@ -123,11 +138,17 @@ def report(path: Path, began: float, ended: float, studies: int) -> None:
         each = {}
         for part in parts:
             totals = [reading.totals[unit].get(part, 0.0) for reading in readings]
+            totals = np.diff(totals, prepend=0.0).clip(0.0).cumsum()  # a restart begins them afresh
             before, after = np.interp([began, ended], times, totals)
             each[part] = (after - before) / max(studies, 1)
         print(f"    a study's {unit}:", _listed(each))
-    memory = np.interp(np.linspace(began, ended, LOOKS), times, [each.memory_mib for each in readings])
-    print("    MiB over time:", *memory.astype(int))
+    levels = {"MiB": "memory_mib", "its workers' MiB": "workers_mib", "open files and sockets": "descriptors"}
+    for name, field in levels.items():
+        if any(values := [getattr(each, field) for each in readings]):
+            print(
+                f"    {name} over time:",
+                *np.interp(np.linspace(began, ended, LOOKS), times, values).astype(int),
+            )
     if counts := [
         reading.kept for reading in readings if reading.kept and reading.time < ended + KEPT_EVERY_S
     ]:
