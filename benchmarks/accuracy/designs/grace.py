@@ -20,7 +20,7 @@ class Care(NamedTuple):
     ratio: float = 0.6  # of the event's hazards, once the drug is started
     at_home: float = -0.7  # added to the log odds of starting after discharge
     daily_loss: float = 0.003
-    starts_first: bool = False  # whether a day's events come after its starts
+    starts_first: float = 0.0  # the share of patients whose days' events come after their starts
     acts_at_once: bool = True  # on those events
     answering: float = 0.0  # the chance that an event brings a start on its own day
 
@@ -28,15 +28,20 @@ class Care(NamedTuple):
 CARE = {
     "grace": Care(),
     "grace-null": Care(ratio=1.0),
-    "grace-same-day": Care(starts_first=True),
-    "grace-same-day-null": Care(starts_first=True, ratio=1.0),
-    "grace-same-day-harm": Care(starts_first=True, ratio=1.6),
-    "grace-next-day": Care(starts_first=True, acts_at_once=False),
+    "grace-same-day": Care(starts_first=1.0),
+    "grace-same-day-null": Care(starts_first=1.0, ratio=1.0),
+    "grace-same-day-harm": Care(starts_first=1.0, ratio=1.6),
+    "grace-next-day": Care(starts_first=1.0, acts_at_once=False),
     "grace-week": Care(days=6),
     "grace-small": Care(sizes=(150,) * 12 + (60,) * 5),
     "grace-large": Care(sizes=(40_000, 25_000, 12_000)),
     "grace-lost": Care(daily_loss=0.03),
     "grace-home": Care(at_home=-30.0),
+    "grace-mixed": Care(starts_first=0.5, acts_at_once=False, ratio=0.5),
+    # These played no part in choosing the method.
+    "grace-mixed-harm": Care(starts_first=0.7, ratio=1.4, days=3, daily_loss=0.01),
+    "grace-day": Care(sizes=(2500, 2000, 900, 400), days=1, ratio=0.7, starts_first=1.0, daily_loss=0.02),
+    "grace-lost-week": Care(sizes=(3500, 3000, 500), days=4, ratio=0.5, at_home=0.0, daily_loss=0.04),
 }
 
 
@@ -64,6 +69,7 @@ def _lived(draw, size, care, keenness, strategy=None):
     lactate = 0.4 * frailty + np.cumsum(draw.normal(0, 0.4, (care.days + 1, size)), axis=0)
     shock, stay = (draw.geometric(expit(each)) - 1 for each in (-2.5 + frailty, -1.5 - frailty))
     start, event, death = np.full((3, size), 999)
+    starts_first = (np.arange(size) % 10) < 10 * care.starts_first
     for day in range(HORIZON + 1):
         known = min(max(day - 1, 0), care.days - 1)
         risk = 0.5 * frailty + 0.8 * (shock <= known) + 0.3 * lactate[known]
@@ -74,13 +80,13 @@ def _lived(draw, size, care, keenness, strategy=None):
             starts = (starts | (day == care.days)) & bool(strategy)
         starts &= (start > day) & (death > day) & (day <= care.days)
         death[(death > day) & (lots[0] < 0.001 * early * np.exp(risk))] = day
-        is_on_drug = (start < day) | (starts & care.starts_first & care.acts_at_once)
+        is_on_drug = (start < day) | (starts & starts_first & care.acts_at_once)
         hazard = 0.003 * early * np.exp(risk) * np.where(is_on_drug, care.ratio, 1.0)
         event[(event > day) & (death > day) & (lots[1] < hazard)] = day
-        start[starts & (care.starts_first | ((death > day) & (event != day)))] = day
+        start[starts & (starts_first | ((death > day) & (event != day)))] = day
         start[(start > day) & (event == day) & (lots[3] < care.answering * (strategy is None))] = day
     rows = pd.DataFrame(dict(zip(ADJUSTED, [age, *codes], strict=True)))
-    rows = rows.assign(shock=shock, stay=stay, start=start, event=event, death=death)
+    rows = rows.assign(shock=shock, stay=stay, start=start, event=event, death=death, lag=1 - starts_first)
     return rows.assign(**{f"lactate_{day}": each for day, each in enumerate(lactate[:-1])})
 
 
@@ -132,9 +138,9 @@ def truths(care):
 def cloned(rows, care):
     """The clones' weights, (arms, days, rows), and the logistic model's scores.
 
-    It is told whether a day's starts or its events come first.
+    It is told, for each patient, whether a day's starts or its events come first.
     """
-    lag = int(not care.starts_first)
+    lag = rows.lag.to_numpy()
     ended = np.minimum(np.minimum(rows.event, rows.death) + 1 - lag, rows.lost + 1).to_numpy()
     start = np.where(rows.start < ended, rows.start, 999)
     days = np.arange(care.days + 1)
@@ -145,8 +151,8 @@ def cloned(rows, care):
     terms, starts = np.column_stack([reference.columns(each, ADJUSTED), *varying]), start[who] == day
     chance = expit(reference.log_odds(terms, starts))
     factors = np.ones((2, HORIZON + 1, len(rows)))
-    factors[0, day + lag, who] = ~starts / (1 - chance)
-    factors[1, day + lag, who] = np.where(day == care.days, starts / chance, 1.0)
+    factors[0, day + lag[who], who] = ~starts / (1 - chance)
+    factors[1, day + lag[who], who] = np.where(day == care.days, starts / chance, 1.0)
     scores = np.array([np.bincount(who, term * (starts - chance), len(rows)) for term in terms.T])
     return factors.cumprod(axis=1), scores.T
 
@@ -160,11 +166,14 @@ def difference(rows, weights, scores, event, among=True):
     return treated - control, np.linalg.norm(influences - scores @ np.linalg.lstsq(scores, influences)[0])
 
 
-def _hazard_ratio(rows, weights):
+def _hazard_ratio(rows, weights, care):
+    """Each day's risk set stands for those who were lost too, as the truth's does."""
     times = np.minimum(np.minimum(rows.event, rows.death), rows.lost).to_numpy().clip(max=HORIZON)
     arms, who = np.nonzero(weights[:, -1])
     events = rows.event.to_numpy() == times
-    return reference.cox(arms == 1, times[who].clip(1), events[who], weights[arms, -1, who], who)
+    days = times[who].clip(1)
+    restored = (1 - care.daily_loss) ** (1.0 - np.unique(days))
+    return reference.cox(arms == 1, days, events[who], weights[arms, -1, who], who, restored)
 
 
 def risks(rows, care=CARE["grace"]):
@@ -176,7 +185,7 @@ def risks(rows, care=CARE["grace"]):
         "effect": (gaps["clot"], *difference(rows, weights, scores, rows.event)),
         "estimands.hazard_ratio": (
             reference.true_log_hazard_ratio(*truth["clot"], ended=truth["either"]),
-            *_hazard_ratio(rows, weights),
+            *_hazard_ratio(rows, weights, care),
         ),
         "secondary_outcomes.death.effect": (gaps["death"], *difference(rows, weights, scores, rows.death)),
         "subgroups.old": (gaps["old"], *difference(rows, weights, scores, rows.event, old)),

@@ -69,10 +69,11 @@ def weighted_difference(treated, outcome, weights, clusters, strata=None):
     return means[1] - means[0], _clustered(influences, clusters)
 
 
-def cox(treated, times, events, weights, clusters):
-    """The log hazard ratio, with Breslow's ties and a robust error."""
+def cox(treated, times, events, weights, clusters, by_time=1.0):
+    """The log hazard ratio, with Breslow's ties and a robust error. `by_time` weights each distinct time."""
     place, slope = np.unique(times, return_inverse=True)[1], 0.0
     at_risk = [np.bincount(place, weights * arm)[::-1].cumsum()[::-1] for arm in (~treated, treated)]
+    events = events * (by_time * np.ones(place.max() + 1))[place]
     struck = np.bincount(place, weights * events)
     for _ in range(8):
         total = at_risk[0] + np.exp(slope) * at_risk[1] + 1e-300

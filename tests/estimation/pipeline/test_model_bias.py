@@ -11,7 +11,7 @@ from tests.estimation.pipeline.bedside import interactions, network, studied, tw
 def test_the_evidence_of_bias_widens_the_interval_and_leaves_the_estimate(monkeypatch):
     runs = [studied(network(seed, interactions)) for seed in range(8)]
     widened = [run.estimate.effect for run in runs]
-    monkeypatch.setattr(bias_rule, "_FURTHER", 0.0)
+    monkeypatch.setattr(bias_rule, "FURTHER", 0.0)
     plain = [replace(run).estimate.effect for run in runs]
     assert [each.estimate for each in widened] == [each.estimate for each in plain]
     assert sum(each.high - each.low for each in widened) > sum(each.high - each.low for each in plain)

@@ -34,10 +34,6 @@ class Pooled:
     repeats: float = 1.0
     """What variances are multiplied by, since several sites hold the same patients."""
 
-    @property
-    def _widening(self) -> float:
-        return self.repeats * (self.plan.widening or 1.0)
-
     @cached_property
     def part(self) -> Callable[[str], Noisy | None]:
         return cache(self._part)
@@ -97,7 +93,7 @@ class Pooled:
         if part is None or measure.whom.is_barred:
             return None
         known = self._expectations(measure)
-        inflation = self._widening * self._inflation(measure, len(part.sites))
+        inflation = self.repeats * self._inflation(measure, len(part.sites))
         known = replace(known, inflation=inflation, shares_denominator=self.plan.has_frequent_patients)
         arms = two_arms(part, known)
         if arms and (effects := self.part(f"effects {measure.name}")):
@@ -131,7 +127,9 @@ class Pooled:
         if self.plan.has_competing and measure.is_headline and (competing := self.part("competing 0.0")):
             intervals = with_counted_competing(intervals, competing, np.diff(measure.edges))
         course = Course.of(floats(measure.edges), rates, intervals, measure.scale)
-        course = replace(course, shared_competing=self._shared_competing)
+        course = replace(
+            course, shared_competing=self._shared_competing, restores_lost=bool(self.plan.restores_lost)
+        )
         late = self.part(f"late {measure.name}")
         return course.with_late_weights(parts[0], late, floats(self.plan.uncensored)) if late else course
 
@@ -156,7 +154,7 @@ class Pooled:
             usual_weight=measure.usual_weight,
             spread=None if measure.is_risk else measure.what.spread,
             clusters=self._clusters(measure),
-            inflation=self._widening,
+            inflation=self.repeats,
             most_weight=2.0 if measure.has_swings and not self.plan.rows_in_cluster else np.inf,
         )
 

@@ -26,6 +26,7 @@ _SURE = 2.0  # standard deviations of the noise
 _BEYOND_NOISE = 3.0
 _MOST_BY_VARIANCE = 3.0
 _NONE_LEFT = 0.01
+_LEAST_UNCENSORED = 0.2  # those who remain stand for at most five times as many; a judgement
 _ALIKE = 0.8  # the correlation of an expected shape's errors in neighbouring intervals
 
 
@@ -53,6 +54,7 @@ class Course:
     """What an event weighs in each interval, over what it does at the start."""
     shared_competing: Floats | float = 0.0
     """The covariance of the arms' log competing hazards, from rows that share a cluster or a patient."""
+    restores_lost: bool = False  # as the plan's
 
     @classmethod
     def of(cls, edges: Floats, rates: TwoArms, intervals: Noisy, scale: Floats) -> "Course":
@@ -103,7 +105,7 @@ class Course:
         rates = self.rates
         if not self._has_events:
             return None
-        worth = self._worth
+        worth = self._worth * self._restored
         both = total(self.events, 0) * worth
         observed = dot(self.events[1], worth)
         log_ratio = float(
@@ -125,6 +127,14 @@ class Course:
         """Each interval's weight in the score. One that all of an arm leaves says nothing of its hazard."""
         least = _kept(floats(_MOST_LEAVING))
         return np.maximum(_kept(self._leaving.max(axis=0)) - least - 1e-9, 0.0) / (1 - least)
+
+    @property
+    def _restored(self) -> Floats | float:
+        """The inverse of the share that censoring has left of both arms, in each interval."""
+        if not self.restores_lost:
+            return 1.0
+        uncensored = total(self.exposed, 0) / total(self.exposed[:, :1] * self._event_free()[0], 0)
+        return 1 / np.clip(uncensored, _LEAST_UNCENSORED, 1.0)
 
     @property
     def _grouping(self) -> Floats:

@@ -79,9 +79,10 @@ class Reading:
             has_own = measure.is_restated or measure.whom.has_bridges
             bias = self._bias_in(measure, f"evidence {measure.name}") if has_own else whole.bias
             bias += self.by_other_subgroups(measure)
-        bias -= arms.imbalance
-        allowances = below + max(-bias, 0.0), above + max(bias, 0.0)
-        return Contrast(arms, allowances, scaling, measure.is_risk)
+        doubt = 0.0 if measure.outcome else (measure.plan.doubt or 0.0) * max(float(arms.values[0]), 0.0)
+        for move in bias, doubt, -arms.imbalance:
+            below, above = below + max(-move, 0.0), above + max(move, 0.0)
+        return Contrast(arms, (below, above), scaling, measure.is_risk)
 
     def by_cutting(self, measure: Measure) -> Floats:
         """The allowances, below and above, for the values that the outcome's bounds cut."""

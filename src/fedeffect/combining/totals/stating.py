@@ -16,6 +16,7 @@ from fedeffect.messages.cohort.encoding import Outcome
 from fedeffect.support.caching import cached_property
 
 _WIDEST_LOG_RATIO = 14.0  # a ratio that is known only to within a factor of a million says nothing
+_LEAST_REACH = 0.25  # of the usual one, so that an interval holds its estimate however biased that is
 
 AS_IT_IS = Outcome()
 UNBIASED = (0.0, 0.0)
@@ -52,7 +53,8 @@ class Contrast:
         covariance = self.arms.covariance
         correlation = covariance[0, 1] / math.sqrt(covariance[0, 0] * covariance[1, 1])
         errors = np.sqrt(control * control + treated * treated - 2 * correlation * control * treated)
-        ends = _ends(self.estimate, errors, self.arms.degrees, floats(self.allowances), quantile)
+        allowances = floats(self.allowances)
+        ends = _ends(self.estimate, errors, self.arms.degrees, allowances, quantile, self.arms.imbalance)
         ends[0] += self.correction
         found = Interval(*(ends * self.scaling.scale).tolist())
         return within(found, -1.0, 1.0) if self.is_risk else found
@@ -91,8 +93,8 @@ class Contrast:
             return None
         allowances = floats(self.allowances) / self.standard_error * found.standard_error
         allowances -= log(1 - used) + used  # what the delta method misses of a large one
-        correction = self.correction / self.standard_error * found.standard_error
-        return exponentiated(found, allowances, quantile, correction)
+        moves = floats([self.correction, self.arms.imbalance]) / self.standard_error * found.standard_error
+        return exponentiated(found, allowances, quantile, *moves.tolist())
 
     def corrected(self, correction: float, further: Floats) -> "Contrast":
         """With further allowances below and above, which reach at least as far as the correction."""
@@ -126,16 +128,27 @@ class Contrast:
         return LogRatio(treated - control, error, self.arms.degrees)
 
 
-def _ends(estimate: float, error: ArrayLike, degrees: float, allowances: Floats, quantile: float) -> Floats:
-    """The estimate, and its interval's low and high ends."""
-    below, above = with_bias(t_quantile(quantile, degrees), error, allowances).tolist()
+def _ends(
+    estimate: float, error: ArrayLike, degrees: float, allowances: Floats, quantile: float, bias: float = 0.0
+) -> Floats:
+    """The estimate, and its interval's low and high ends.
+
+    The allowances hold any `bias` that has been measured. That is no doubt, so it moves both ends.
+    """
+    moves = floats([bias, -bias])
+    reach = with_bias(t_quantile(quantile, degrees), error, np.maximum(allowances - moves.clip(0.0), 0.0))
+    below, above = np.maximum(reach + moves, reach * _LEAST_REACH).tolist()
     return floats([estimate, estimate - below, estimate + above])
 
 
 def exponentiated(
-    found: LogRatio, allowances: ArrayLike = UNBIASED, quantile: float = UPPER_95, correction: float = 0.0
+    found: LogRatio,
+    allowances: ArrayLike = UNBIASED,
+    quantile: float = UPPER_95,
+    correction: float = 0.0,
+    bias: float = 0.0,
 ) -> Interval | None:
-    ends = _ends(found.estimate, found.standard_error, found.degrees, floats(allowances), quantile)
+    ends = _ends(found.estimate, found.standard_error, found.degrees, floats(allowances), quantile, bias)
     ends[0] += correction
     if ends[2] - ends[1] > 2 * _WIDEST_LOG_RATIO:
         return None

@@ -11,11 +11,12 @@ from fedeffect.cohort.rows import Ending
 from fedeffect.designs import score
 from fedeffect.designs.grace.rows import Copies
 from fedeffect.designs.grace.section import Grace
-from fedeffect.designs.grace.sums import MOST_RAISED, SHAPES, WEIGHTS, Findings
+from fedeffect.designs.grace.sums import SHAPES, WEIGHTS, Findings, Order
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
 from fedeffect.learner.interface import Fitted, in_own_arm
+from fedeffect.messages.learner.bias_rule import FURTHER
 from fedeffect.messages.learner.models import SharedModels, held_propensity
 from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.messages.request import header_of, question_of
@@ -31,7 +32,8 @@ class Score(score.Score):
     def census_parts(self, request: Message) -> dict[str, Floats]:
         chances, view, grace = self._chances(request), cast(Copies, self.cohort.view), _days(request)
         last, discharged, ending, started = view.choices()
-        usual = SharedModels.of(request).treated_share
+        usual, follow_up = SharedModels.of(request).treated_share, question_of(request).follow_up
+        later = (grace + 0.5) / follow_up.horizon if follow_up else np.inf
 
         def of_block(start: int, stop: int) -> Whole:
             block = self.cohort.block(start, stop, ())
@@ -44,12 +46,14 @@ class Score(score.Score):
             control, treated = 1 / waiting, np.where(waited, 1 / on_last, 1.0)
             weights = control[~starts], treated
             tied = control * [~starts, starts * (1 - on_last), starts * np.square(1 - on_last) / on_last]
-            is_later = (block.ending[block.first] == [[Ending.EVENT], [Ending.COMPETING]]) & (
-                ending[rows] == 0
-            )
+            on_last_day = ~starts & (last[rows] == grace - 1), (treated - 1) * starts
+            is_tied = ending[rows] == [[1], [2]]
+            is_later = block.ending[block.first] == [[Ending.EVENT], [Ending.COMPETING]]
+            is_later &= (block.outcome[block.first] > later) & (ending[rows] == 0)
             ties = (
-                *(tied[:, None] * (ending[rows] == [[1], [2]])),
+                *(each * is_tied for each in tied),
                 *(each * is_later for each in (control * ~starts, treated * starts)),
+                *(each * is_tied for each in on_last_day),
             )
             terms = np.minimum(np.vstack([counts, *ties]), FURTHEST * NOISE)
             return np.concatenate([*map(_histogram, weights), summed(rounded(terms))])
@@ -61,8 +65,7 @@ class Score(score.Score):
     def weighting(self, request: Message) -> score.Weighting:
         plan = header_of(request).totals
         assert plan
-        _, raised, lowered, ratios = Findings.of(plan)
-        raised, lowered, ratios = raised.clip(1.0, MOST_RAISED), lowered.clip(0.0, 1.0), ratios.clip(1.0)
+        _, ratios, orders = Findings.of(plan)
         chances, view, grace = self._chances(request), cast(Copies, self.cohort.view), _days(request)
         last, _, ending, started = view.choices()
 
@@ -71,12 +74,19 @@ class Score(score.Score):
             entries = view.entries[self.cohort.table_rows(start, stop)]
             weights, coarse, waiting, on_last = floats(chances[:, entries])
             waited, ended = last[entries] == grace, ending[entries]
-            # Under "start", those who ended on the last day with no start already count for themselves.
-            tied = np.where(rows.treated, weights - (weights - 1) / ratios[ended], weights * raised[ended])
-            is_own = rows.treated == started[entries]
-            plain = np.where(~is_own & (last[entries] == grace - 1), lowered[ended], 1.0)
-            is_weighted = ~rows.treated | waited
-            refinement = np.where(rows.treated, 1.0, -1.0) * (weights - coarse) * is_weighted * (ended == 0)
+            is_own, is_weighted = rows.treated == started[entries], ~rows.treated | waited
+
+            def under(order: Order) -> Floats:
+                # Under "start", those who ended on the last day with no start already count for themselves.
+                on_start = weights - (weights - 1) / ratios[ended]
+                tied = np.where(rows.treated, on_start, weights * order.raised[ended])
+                plain = np.where(~is_own & (last[entries] == grace - 1), order.lowered[ended], 1.0)
+                through = weights * np.where(waited, order.through[rows.treated.astype(np.intp)], 1.0)
+                return np.where(is_weighted, np.where(ended > 0, tied, through), plain)
+
+            taken, other = map(under, orders)
+            signs = np.where(rows.treated, 1.0, -1.0)
+            refinement = signs * (weights - coarse) * is_weighted * (ended == 0)
             expected = in_own_arm(rows.treated, fitted.means["outcome"])
             evidence = np.zeros_like(fitted.evidence)
             evidence[-1] = refinement * (rows.labels[OUTCOME] - expected) * rows.known[OUTCOME]
@@ -87,10 +97,10 @@ class Score(score.Score):
             return replace(
                 fitted,
                 propensity=np.full(stop - start, 0.5),
-                weights=np.where(is_weighted, np.where(ended > 0, tied, weights), plain),
+                weights=taken,
                 calibrated=described,
                 evidence=evidence,
-                refinement=refinement,
+                refinement=refinement + signs * (other - taken) / FURTHER,  # as the plan's `doubt` does
                 kept=is_own,
             )
 

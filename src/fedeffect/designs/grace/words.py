@@ -39,7 +39,10 @@ class Words(words.Words):
             "for chance imbalance on day 0, but would not make up for wrong weights."
         )
         yield from self.outcomes()
+        if self.study.follow_up:
+            yield "Its risk sets were weighted up for loss to follow-up, since the ratio changes over time."
 
     def allowance(self) -> Iterator[str]:
-        yield "The variance is by patient. It was raised by a fifth, for errors in the weights."
+        yield "The variance is by patient, and takes the weights as known."
+        yield "Dates do not order a day's starts and events, so intervals allow for each order that fits."
         yield from super().allowance()

@@ -69,6 +69,6 @@ class Words(words.Words):
 
     def allowance(self) -> Iterator[str]:
         yield (
-            "The variance is that of the outcome's residuals, and each interval was extended to allow for "
-            "the imbalance that was left in the outcome's predictions. That does not move the estimate."
+            "The variance is that of the outcome's residuals. Each interval was moved by the imbalance that "
+            "was left in the outcome's predictions, and the estimate was not."
         )

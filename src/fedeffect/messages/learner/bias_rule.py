@@ -11,7 +11,7 @@ from fedeffect.exact.maths import Floats, total
 EVIDENCE = ("weak terms", "balancing")
 """The rows of `Fitted.evidence`: how far each of the last refinements moved the estimate."""
 
-_FURTHER = 2.0
+FURTHER = 2.0
 
 
 def least_strong(rows: int, scored: int) -> float:
@@ -33,4 +33,4 @@ def further_move(evidence: Floats, noise_variances: Floats) -> float:
     noise = 4 * float(total(noise_variances))  # a move within two deviations of the noise is no evidence
     if move * move <= noise:
         return 0.0
-    return _FURTHER * (move - noise / move)
+    return FURTHER * (move - noise / move)

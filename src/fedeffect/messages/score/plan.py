@@ -188,8 +188,12 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     """The design's own figures from the Census."""
     design_effects: tuple[Annotated[float, Meta(ge=1)], Annotated[float, Meta(ge=1)]] | UnsetType = UNSET
     """Each arm's, if the design has measured its own weights."""
-    widening: Annotated[float, Meta(ge=1)] | UnsetType = UNSET
-    """It multiplies sampling variances, for the errors in such weights."""
+    restores_lost: bool | UnsetType = UNSET
+    """Whether hazard ratios are those had nobody been censored. The design may itself make them change over
+    time, and a Cox model's average of them then depends on who is lost when."""
+    doubt: float | UnsetType = UNSET
+    """How far another reading of the records, which fits them as well, would raise the main outcome's effect.
+    It is a share of the controls' risk."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 
