@@ -45,16 +45,17 @@ DOMAINS = {
     8: "Device",
 }
 COLUMNS = {
-    "person": "person_id gender_concept_id year_of_birth",
+    "person": "person_id gender_concept_id year_of_birth race_concept_id ethnicity_concept_id",
     "observation_period": "person_id observation_period_start_date observation_period_end_date",
-    "death": "person_id death_date",
+    "death": "person_id death_date cause_concept_id",
     "drug_exposure": "person_id drug_concept_id drug_exposure_start_date drug_exposure_end_date days_supply",
     "condition_occurrence": "person_id condition_concept_id condition_start_date "
     "condition_status_concept_id condition_type_concept_id",
     "measurement": "person_id measurement_concept_id measurement_date value_as_number unit_concept_id "
     "value_as_concept_id",
     "procedure_occurrence": "person_id procedure_concept_id procedure_date",
-    "visit_occurrence": "person_id visit_concept_id visit_start_date visit_end_date",
+    "visit_occurrence": "person_id visit_concept_id visit_start_date visit_end_date "
+    "discharged_to_concept_id care_site_id",
     "observation": "person_id observation_concept_id observation_date",
     "device_exposure": "person_id device_concept_id device_exposure_start_date",
     "concept": "concept_id concept_name domain_id standard_concept",

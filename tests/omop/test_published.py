@@ -17,7 +17,7 @@ ROOT = Path(__file__).parents[2]
 FILES = sorted(ROOT.glob("examples/protocols/published/*.toml"))
 DOMAINS = {1: "Drug", 2: "Condition", 3: "Measurement", 4: "Procedure", 5: "Visit", 9: "Meas Value"}
 """By a placeholder's third digit from the end."""
-POSITIVE, PRIMARY = 2100000901, 32902
+POSITIVE, HOSPICE, PRIMARY = 2100000901, 2100000902, 32902
 
 
 class Hospital:
@@ -34,6 +34,8 @@ class Hospital:
             design.lookbacks[name].concepts if name in design.lookbacks else name
             for name in map(max, unwanted)
         ]
+        causes = (self.ids(each.cause) for each in design.concepts.values() if each.cause)
+        self.causes = [POSITIVE, *sorted(set().union(*causes))]
         self.arms = [self.needs(arm) for arm in design.arms]
         self.later = {concept for name in design.outcomes for concept in self.ids(name)}
         everything = {concept for each in design.concepts.values() for concept in each.included}
@@ -46,7 +48,7 @@ class Hospital:
         self.stays |= {
             each for name in design.outcomes for each in self.needs(name) if domain_of(each) == "Visit"
         }
-        for concept in (*everything, POSITIVE):
+        for concept in (*everything, POSITIVE, HOSPICE):
             self.rows["concept"].append((concept, "A placeholder", domain_of(concept), "S"))
             self.rows["concept_ancestor"].append((concept, concept))
         for person in range(
@@ -81,7 +83,7 @@ class Hospital:
             (person, draw.choice([cdm.FEMALE, cdm.MALE]), first.year - draw.randint(50, 60))
         )
         self.rows["observation_period"].append((person, zero - 1000, zero + end))
-        self.rows["death"] += [(person, zero + end)] * (end < 2500)
+        self.rows["death"] += [(person, zero + end, self.causes[person % len(self.causes)])] * (end < 2500)
         is_first = draw.random() < 0.5
         chosen = (
             self.arms[0] | (self.arms[1] if is_first else set()) if design.entry else self.arms[not is_first]
@@ -104,7 +106,7 @@ class Hospital:
             "Drug": (day + 29,),
             "Condition": (PRIMARY,),
             "Measurement": (round(self.draw.uniform(10, 14), 2), [*self.units, 0][0], POSITIVE),
-            "Visit": (day + 5,),
+            "Visit": (day + 5, HOSPICE if person % 4 == 0 else 0),
         }
         table = next(name for name in cdm.COLUMNS if name.startswith(domain_of(concept).lower()))
         self.rows[table].append((person, concept, day, *rest.get(domain_of(concept), ())))

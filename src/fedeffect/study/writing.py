@@ -9,6 +9,7 @@ from msgspec import Struct, structs
 from fedeffect.study.grammar import and_terms, renamed
 from fedeffect.study.model import Study
 from fedeffect.study.omop import columns
+from fedeffect.study.omop.charlson import without_charlson
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.sets import ConceptSet
 from fedeffect.study.parse import folded
@@ -30,7 +31,7 @@ def as_written(study: Study) -> dict[str, Any]:
 
 
 def unlowered(study: Study) -> Study:
-    outcomes = design_of(study).outcomes
+    outcomes, study = design_of(study).outcomes, without_charlson(study)
     names = {columns.prior(name): name for name in outcomes}
     implied = {*columns.DEMOGRAPHICS}
     if len(outcomes) > 1 and study.follow_up:
@@ -39,6 +40,8 @@ def unlowered(study: Study) -> Study:
     criteria = [renamed(term, names) for term in and_terms(study.cohort) if term not in columns.RULES]
     return structs.replace(
         study,
+        new_users=study.new_users and structs.replace(study.new_users, labelled=msgspec.UNSET),
+        entry=study.entry and structs.replace(study.entry, labelled=msgspec.UNSET),
         cohort=" AND ".join(criteria) or None,
         covariates=tuple(names.get(name, name) for name in study.covariates if name not in implied),
         modifiers=tuple(names.get(name, name) for name in study.modifiers),

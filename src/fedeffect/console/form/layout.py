@@ -135,6 +135,7 @@ _CONCEPTS = Field(
         Field("exclude_only", "Less these, without descendants"),
         Field("results", "A test counts only with these results"),
         Field("ignored_results", "Other results, which are known not to count"),
+        Field("discharged_to", "A visit counts only as its discharge to these places"),
         Field("of", "Or: the episodes of this other set"),
         Field("atlas", "Or: a cohort or concept set from ATLAS", "Paste the JSON that ATLAS exports."),
         Field("value", "A test counts only with such a value", "Such as < 15, or between 3 and 5."),
@@ -152,6 +153,7 @@ _CONCEPTS = Field(
         Field(
             "death", "Death counts too", labels={"false": "No", "true": "Yes", "during": "During that set"}
         ),
+        Field("cause", "Only a death whose cause is in this other set"),
     ),
 )
 _LOOKBACKS = Field(

@@ -7,7 +7,8 @@ from fedeffect.console import pages
 from fedeffect.console.form import concepts, fields, layout, values
 from fedeffect.console.form.fields import Among, Field, Texts
 from fedeffect.console.form.naming import Naming
-from fedeffect.study.omop.columns import DEMOGRAPHICS
+from fedeffect.study.omop import charlson
+from fedeffect.study.omop.columns import CARE_SITE, DEMOGRAPHICS, GROUPS
 from fedeffect.study.spelling import some_of
 from fedeffect.wire.network_api import Concept, OfferedColumn
 
@@ -32,12 +33,13 @@ class Draft:
 
     def offers(self) -> dict[Among, list[str]]:
         own = [name for table in ("lookbacks", "derived") for name in concepts.defined(table, self.texts)]
+        optional = [*GROUPS, charlson.NAME]
         covariates = values.lines(self.texts.get("covariates", ""))
         return {
             "columns": [*(column.name for column in self.columns), *own],
             "sets": [*concepts.unused(self.texts), *concepts.defined("measures", self.texts)],
-            "history": [*concepts.unused(self.texts), *own],
-            "baseline": [*DEMOGRAPHICS, *covariates, *own],
+            "history": [*concepts.unused(self.texts), *own, *optional, CARE_SITE],
+            "baseline": [*dict.fromkeys([*DEMOGRAPHICS, *covariates, *own, *optional])],
             "adjusted": covariates,
             "sites": list(self.sites),
         }

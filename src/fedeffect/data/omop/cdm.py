@@ -1,4 +1,4 @@
-"""The tables and columns that are read. They have the same names in CDM 5.3 and 5.4."""
+"""The tables and columns that are read. CDM 5.3 and 5.4 differ only in the `DESTINATIONS`."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -99,9 +99,17 @@ EVENTS: Mapping[Domain, CdmTable] = {
         last_day=_extra("device_exposure_end_date", "day"),
     ),
     "visit": _events(
-        "visit_occurrence", "visit", "visit_start_date", last_day=Field("visit_end_date", "day", True)
+        "visit_occurrence",
+        "visit",
+        "visit_start_date",
+        last_day=Field("visit_end_date", "day", True),
+        care_site=_extra("care_site_id"),
+        discharged_to=_extra("discharged_to_concept_id"),
+        discharge_to=_extra("discharge_to_concept_id"),
     ),
 }
+DESTINATIONS = ("discharged_to", "discharge_to")
+"""One field, as CDM 5.4 and 5.3 name it."""
 
 
 def _eras(prefix: str, **others: Field) -> CdmTable:
@@ -121,7 +129,13 @@ ERAS: Mapping[Domain, CdmTable] = {
 }
 PERSON = CdmTable(
     "person",
-    {"person": _PERSON, "sex": Field("gender_concept_id", "id"), "born": Field("year_of_birth", "id")},
+    {
+        "person": _PERSON,
+        "sex": Field("gender_concept_id", "id"),
+        "born": Field("year_of_birth", "id"),
+        "race": _extra("race_concept_id"),
+        "ethnicity": _extra("ethnicity_concept_id"),
+    },
 )
 PERIOD = CdmTable(
     "observation_period",
@@ -132,7 +146,9 @@ PERIOD = CdmTable(
         "id": _extra("observation_period_id"),
     },
 )
-DEATH = CdmTable("death", {"person": _PERSON, "day": Field("death_date", "day")})
+DEATH = CdmTable(
+    "death", {"person": _PERSON, "day": Field("death_date", "day"), "cause": _extra("cause_concept_id")}
+)
 CONCEPT = CdmTable(
     "concept",
     {

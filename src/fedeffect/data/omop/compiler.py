@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop import accounts, cdm, opening, records, vocabulary
+from fedeffect.data.omop import accounts, cdm, opening, particulars, records, vocabulary
 from fedeffect.data.omop.atlas_cohorts import find_atlas_cohorts
 from fedeffect.data.omop.choices import find_choices
 from fedeffect.data.omop.covariates import read_covariates
@@ -55,12 +55,14 @@ def compile_cohort(
             *look_over(engine, tables, design, resolved),
             *accounts.count_in_database(design, resolved),
             *accounts.count_doubts(engine, design, resolved),
+            *particulars.count_blanks(engine, tables, design, resolved),
             *count_people(engine, design, resolved, gaps),
         ]
         struck = accounts.set_patients(engine, design)
         doubts = tuple(accounts.weigh(engine, tables, design, resolved, counts, struck, source.accept))
         for used in ("starts", "persons", "deaths", "periods", "observed", "doubts", "firsts"):
             engine.run(f"DROP TABLE {used}")
+        levels = particulars.find_labels(engine, tables, design, dense)
         choices = find_choices(engine, design, keys, dense)
         checked.write(folder / "keys", [keys])
         checked.write(folder / "dense", dense.values())
@@ -98,6 +100,7 @@ def compile_cohort(
         access=access,
         rows=len(keys),
         dense=tuple(dense),
+        levels=levels or msgspec.UNSET,
         sparse=sparse,
         members=dict(zip(resolved.members, pairwise(edges), strict=True)),
         problems=resolved.problems,

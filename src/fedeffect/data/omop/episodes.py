@@ -8,7 +8,7 @@ from fedeffect.data.omop.codesets import cdm_table, fetch_stored
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import Read, Table
-from fedeffect.study.omop.definitions import Definitions
+from fedeffect.study.omop.definitions import Definitions, is_helper
 from fedeffect.study.omop.domains import DOMAINS
 
 EPISODE = "person, concept, day, last_day, domain, value, unit, position"
@@ -32,14 +32,15 @@ class SiteScope:
 
     def records(self, table: Table, concepts: str, is_by_source: bool) -> str:
         if table == "death":
-            return self._once(cdm.DEATH, "SELECT person, person AS id, day FROM {}", None)
+            return self._once(cdm.DEATH, "SELECT person, person AS id, day, cause FROM {}", None)
         if table == "observation_period":
             return self._once(cdm.PERIOD, _PERIODS, self._people)
         place = self.places.get(concepts, -1)
         return f"(FROM stored_{table} WHERE place = {place} AND is_by_source = {is_by_source})"
 
     def members(self, name: str) -> str:
-        return f"(SELECT concept FROM codesets WHERE place = {self.places[name]})"
+        table = "codesets" if is_helper(name) else "members"
+        return f"(SELECT concept FROM {table} WHERE place = {self.places[name]})"
 
     def people(self) -> str:
         return self._once(

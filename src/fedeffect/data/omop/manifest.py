@@ -59,6 +59,8 @@ class CohortManifest(Struct, frozen=True, kw_only=True):
     rows: int
     dense: tuple[str, ...]
     """The columns of the file `dense`, one after another, in single precision."""
+    levels: dict[str, tuple[str, ...]] | UnsetType = UNSET
+    """Of those among them that are text, but for sex."""
     sparse: dict[str, tuple[int, int]]
     """Where each column's entries start and stop in the file `sparse`. A column with none is absent."""
     members: dict[str, tuple[int, int]]

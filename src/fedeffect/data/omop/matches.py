@@ -9,7 +9,7 @@ It leaves two tables.
   be wrong. Its `example` is the concept that made it a doubt.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -51,6 +51,7 @@ _PRIMARY_TYPES = (
 _POSITION = f"""CASE WHEN status {_PRIMARY_STATUSES} OR type IN ({_PRIMARY_TYPES}) THEN {PRIMARY}
     WHEN status {_SECONDARY_STATUSES} OR type BETWEEN 38000185 AND 38000244 OR type = 44786629
     THEN {SECONDARY} END"""
+DESTINATION = f"coalesce({', '.join(cdm.DESTINATIONS)})"
 _DRUG, _VISIT = DOMAINS.index("drug"), DOMAINS.index("visit")
 
 
@@ -126,11 +127,18 @@ def _add(
     )
     lasting = _lasting(design, resolved)
     is_ranked = any(each.position for each in design.concepts.values())
+    discharges = {
+        in_sets(design, [name]): ids for name, ids in resolved.destinations.items() if name in names
+    }
     for domain in resolved.domains_of(names):
         table = cdm.EVENTS[domain]
         lasts = domain in _LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
         read = [*_READ, *("last_day", "supply") * (lasts or domain == "visit")]
+        read += cdm.DESTINATIONS * bool(discharges)
         rows = records_of(tables, domain, Among("concept", "SELECT concept FROM sought"), people, fields=read)
+        rows = f"(FROM {rows} JOIN sought USING (concept))"
+        if discharges and domain == "visit":
+            rows = _as_discharges(rows, discharges)
         last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
         result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
         position = _POSITION if domain == "condition" and is_ranked else "NULL"
@@ -139,8 +147,7 @@ def _add(
             f"""INSERT INTO found
             SELECT place, person, concept, day, {last_day}, $domain, {value_and_unit(table)}, {position},
                 {result}, {has_end}, reason
-            FROM {rows} JOIN sought USING (concept)
-            WHERE (reason IS NULL OR {is_near}) AND person NOTNULL""",
+            FROM {rows} WHERE (reason IS NULL OR {is_near}) AND person NOTNULL""",
             domain=DOMAINS.index(domain),
         )
         is_unread = f"last_day = {cdm.UNREAD} AND missed IS NULL AND {in_sets(design, lasting)}"
@@ -161,6 +168,14 @@ def _add(
     )
     _doubt_ends(engine, design)
     engine.run("DROP TABLE found; DROP TABLE sought")
+
+
+def _as_discharges(visits: str, destinations: Mapping[str, list[int]]) -> str:
+    """Where a condition on `place` holds, a visit needs one of its destinations, and starts as it ends."""
+    is_met = " AND ".join(f"(NOT {own} OR {DESTINATION} IN {ids})" for own, ids in destinations.items())
+    ended = f"CASE WHEN last_day >= day AND last_day <> {cdm.UNREAD} THEN last_day END"
+    day = f"if({' OR '.join(destinations)}, {ended}, day)"
+    return f"(SELECT * REPLACE ({day} AS day) FROM {visits} WHERE {is_met})"
 
 
 def _judge_results(engine: Engine, tables: Tables, design: Design, name: str) -> None:

@@ -53,7 +53,10 @@ class StoredCohort:
         usable = [name for name in design.named if name not in manifest.problems]
         numbers = [*manifest.dense, columns.FOLLOWED, *filter(columns.measured, manifest.sparse)]
         numbers += [column for name in usable for column in design.columns_of(name)]
-        self.kinds: Mapping[str, Kind] = {**dict.fromkeys(numbers, "number"), columns.SEX: "text"}
+        self._levels = {columns.SEX: columns.SEXES, **(manifest.levels or {})}
+        self.kinds: Mapping[str, Kind] = {
+            name: "text" if name in self._levels else "number" for name in numbers
+        }
         self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
 
     def keys(self, start: int, stop: int) -> Keys:
@@ -63,8 +66,8 @@ class StoredCohort:
         column = fold(column)
         stop = max(min(stop, self.rows), start)
         design = self.manifest.design
-        if column == columns.SEX:
-            return Labels(self._dense(column, start, stop).astype(np.int32), columns.SEXES)
+        if column in self._levels:
+            return Labels(self._dense(column, start, stop).astype(np.int32), self._levels[column])
         if column in self.manifest.dense:
             return self._dense(column, start, stop)
         if column == columns.FOLLOWED:

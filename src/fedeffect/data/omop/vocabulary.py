@@ -64,6 +64,8 @@ class Resolved:
     """What the site calls the local ids that each set lists, unless the set says what they must be called."""
     hashes: dict[str, int]
     """Of all that each named set stands for here."""
+    destinations: dict[str, list[int]]
+    """For each set that has `discharged_to`, those concepts and their descendants."""
 
     def domains_of(self, names: Iterable[str]) -> list[Domain]:
         return sorted({domain for name in names for domain in self.domains.get(name, ())})
@@ -99,6 +101,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     members, unlisted = {}, {}
     placed: dict[str, set[Domain]] = {}
     local = _local_names(engine, tables, design)
+    destinations = _destinations(engine, tables, design)
     problems: dict[str, Problem] = {}
     for name in definitions.ordered:
         concepts, (ids, domains, is_barred) = design.concepts[name], reached[name]
@@ -128,7 +131,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
             fault = fault or "it lists a local concept id, whose name here is not among the set's `names`."
         denied = f"The site's policy does not allow the concept set {name!r}."
         opened = needed.union(filter(None, (domain_of(read.table) for read in stored)))
-        if is_barred or barred.intersection(concepts.results):
+        if is_barred or barred.intersection((*concepts.results, *destinations.get(name, ()))):
             problems[name] = Problem(denied, is_denied=True)
         elif closed := opened.difference(access.domains):
             problems[name] = Problem(f"{denied} It has concepts of the domain {min(closed)}.", is_denied=True)
@@ -178,7 +181,17 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         unplaced,
         named,
         hashes,
+        destinations,
     )
+
+
+def _destinations(engine: Engine, tables: Tables, design: Design) -> dict[str, list[int]]:
+    found = {}
+    for name, each in design.concepts.items():
+        if ids := [*each.discharged_to]:
+            lineage = tables.read(cdm.ANCESTOR, Among("ancestor", f"SELECT unnest({ids})"))
+            found[name] = sorted({*ids, *engine.arrays(f"FROM {lineage}")["descendant"].tolist()})
+    return found
 
 
 def _hash(design: Design, name: str, members: Mapping[str, NDArray[np.int64]]) -> int:
@@ -253,7 +266,9 @@ def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sig
             "INTERSECT SELECT concept FROM described WHERE standard IS NULL",
         )
     )
-    if results := [result for each in design.concepts.values() for result in each.results]:
+    if results := [
+        result for each in design.concepts.values() for result in (*each.results, *each.discharged_to)
+    ]:
         unknown.update({*results} - names_of(engine, tables, results).keys())
     return Sight(
         tables,

@@ -15,7 +15,9 @@ from fedeffect.data.omop.manifest import Access
 from fedeffect.identity.home import write_toml
 from fedeffect.messages.protocol import SMALLEST_CELL, Limits
 from fedeffect.study.model import IDENTIFIER, Question
-from fedeffect.study.omop.domains import DOMAINS, Domain
+from fedeffect.study.omop.columns import CARE_SITE
+from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.domains import DOMAINS, PARTICULARS, Domain, Particular
 from fedeffect.study.roles import Role, acts
 from fedeffect.study.strict import read_settings
 from fedeffect.study.table import fold
@@ -117,6 +119,8 @@ class ColumnRules(_Section, frozen=True):
 class OmopRules(_Section, frozen=True):
     domains: tuple[Domain, ...] | None = None
     barred_concepts: tuple[Annotated[int, Meta(ge=1, lt=2**53)], ...] = ()
+    fields: tuple[Particular, ...] = ()
+    """No other key allows these, since a policy may be older than they are."""
 
 
 class Approval(_Section, frozen=True):
@@ -171,11 +175,19 @@ class Policy(_Section, frozen=True):
         What a concept set stands for is known only once its cohort is compiled, which applies the rest.
         """
         if question.is_omop:
-            return self.omop_denial()
+            return self.omop_denial() or self._denial_of_fields(question)
         for role, column, key in acts(question):
             if role not in self.columns.roles(column):
                 given = f", which `{key}` gives it" if key else ""
                 return f"The site's policy does not allow the column {column!r} in the role {role!r}{given}."
+        return None
+
+    def _denial_of_fields(self, question: Question) -> str | None:
+        read = design_of(question).particulars
+        if denied := read.difference(self.omop.fields):
+            return f"The site's policy does not list {min(denied)!r} under `omop.fields`."
+        if CARE_SITE in read and "visit" not in self.omop_access().domains:
+            return f"The site's policy does not allow the domain visit, from which {CARE_SITE!r} is read."
         return None
 
     def _denies_columns(self) -> bool:
@@ -188,13 +200,14 @@ class Policy(_Section, frozen=True):
         """This policy, less all that the other does not allow."""
         mine, theirs = self.omop_access(), other.omop_access()
         domains = tuple(domain for domain in mine.domains if domain in theirs.domains)
-        omop = OmopRules(domains, tuple(sorted({*mine.barred, *theirs.barred})))
+        fields = tuple(field for field in self.omop.fields if field in other.omop.fields)
+        omop = OmopRules(domains, tuple(sorted({*mine.barred, *theirs.barred})), fields)
         within = Policy(
             self.release.within(other.release),
             self.columns.within(other.columns),
             self.approval.within(other.approval),
             self.resources,
-            self.omop,
+            replace(self.omop, fields=fields),
         )
         return (
             within
@@ -231,6 +244,7 @@ cluster = []
 [omop]
 # domains = ["condition", "drug", "procedure", "measurement", "observation", "device", "visit"]
 barred_concepts = []  # no study reads a record of these concepts, or of their descendants
+# fields = ["race", "ethnicity", "care_site", "discharge_destination", "cause_of_death"]
 
 [approval]
 hold = false         # true: each study waits for `fedeffect site approve`
@@ -246,7 +260,7 @@ disk_mb = 20480
 
 def open_policy() -> Policy:
     """For a local network: sealing, the default limits, and every column but the identifier in any role."""
-    return Policy(Release(seal=True), ColumnRules(any=(EVERY_COLUMN,)))
+    return Policy(Release(seal=True), ColumnRules(any=(EVERY_COLUMN,)), omop=OmopRules(fields=PARTICULARS))
 
 
 def read_policy(path: Path) -> Policy:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.model import Question, Study, StudyError
-from fedeffect.study.omop import columns
+from fedeffect.study.omop import charlson, columns
 from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback
 from fedeffect.study.roles import uses
@@ -40,15 +40,22 @@ def check_design_columns(question: Question) -> None:
                 f"{column!r} changes during a grace period, so it cannot be used in the role {role!r}. Use "
                 "one of [lookbacks]."
             )
+        if column == columns.CARE_SITE and column in design.labelled and role not in ("covariate", "cluster"):
+            raise StudyError(
+                f"Each hospital has its own ids for {column!r}, so it can only be a covariate or the cluster."
+            )
         if column == columns.STUDY_DAY and column not in earlier:
             raise StudyError(f"{column!r} counts from the start of `study_period`, so give the design one.")
         if column not in known:
             choices = [*design.demographics, *design.named, *design.lookbacks, *(question.derived or ())]
+            choices += (*columns.LABELLED, charlson.NAME)
             if column in ("gender", *columns.SEXES):
                 raise StudyError(f"{unknown('name', column, ())} Write sex = 'female' or sex = 'male'.")
             raise StudyError(f"{unknown('name', column, choices)} Define it under [concepts] or [lookbacks].")
     catalog = {name: [Offer("number")] for name in known}
     catalog[columns.SEX] = [Offer("text", columns.SEXES, complete=True)]
+    for name in design.labelled:
+        catalog[name] = [Offer("text", tuple(columns.GROUPS.get(name, ())), complete=name in columns.GROUPS)]
     check_columns(question, catalog)
 
 

@@ -10,6 +10,15 @@ SEXES = ("female", "male")
 STUDY_DAY = "study_day"
 """The days from the first date of the study period to day 0, if there is such a period."""
 
+CARE_SITE = "care_site"
+GROUPS = {
+    "race": {"american_indian": 8657, "asian": 8515, "black": 8516, "pacific_islander": 8557, "white": 8527},
+    "ethnicity": {"hispanic": 38003563, "not_hispanic": 38003564},
+}
+"""Each level of these columns, and the concept whose descendants it takes in."""
+LABELLED = (*GROUPS, CARE_SITE)
+"""The columns of text that a cohort has only if its study reads them."""
+
 TREATED = "treated"
 DAYS_TO_TREATMENT = "days_to_treatment"
 DAYS_AT_RISK = "days_at_risk"

@@ -20,7 +20,7 @@ _DEEPEST = 12  # sets that rest on one another
 
 _TOO_DEEP = f"Concept sets may rest on one another at most {_DEEPEST} deep."
 
-_OF_RECORDS = (*Concepts.__struct_fields__, "results", "ignored_results", "names")
+_OF_RECORDS = (*Concepts.__struct_fields__, "results", "ignored_results", "names", "discharged_to")
 _RECORDS = "(records)"  # in place of a set's own name, which would pass for a circle
 
 
@@ -150,6 +150,8 @@ class Definitions:
             if each.cohort:
                 self._check_cohort(name, each.cohort)
             self.reads(name)
+            if each.cause and not (self.sets[each.cause].is_plain and self.sets[each.cause].included):
+                raise StudyError(f"In {name!r}, `cause` must name a set that only lists concepts.")
             if (each.value or each.position) and (each.cohort or not self.keeps_fields(each.of or name)):
                 raise StudyError(
                     f"The concept set {name!r} asks for a value or a position, which the episodes of an "

@@ -10,7 +10,7 @@ from msgspec import UNSET, Struct, UnsetType
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.definitions import Definitions, is_helper, with_helpers
-from fedeffect.study.omop.domains import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS, Domain, Particular
 from fedeffect.study.omop.measures import measured_sets
 from fedeffect.study.omop.sections import Entry, Lookback, NewUsers, Window
 from fedeffect.study.omop.sets import ConceptSet, as_set
@@ -141,12 +141,26 @@ class Design(Struct, frozen=True, dict=True):
         return [
             name
             for name, each in self.concepts.items()
-            if each.results or each.death or each.during or each.is_derived
+            if each.results or each.discharged_to or each.death or each.during or each.is_derived
         ]
 
     @property
     def demographics(self) -> tuple[str, ...]:
-        return (*columns.DEMOGRAPHICS, columns.STUDY_DAY) if self.index.study_period else columns.DEMOGRAPHICS
+        return *columns.DEMOGRAPHICS, *[columns.STUDY_DAY] * bool(self.index.study_period), *self.labelled
+
+    @property
+    def labelled(self) -> tuple[Particular, ...]:
+        return self.index.labelled or ()
+
+    @property
+    def particulars(self) -> set[Particular]:
+        """All that it reads."""
+        found = {*self.labelled}
+        if any(each.discharged_to for each in self.concepts.values()):
+            found.add("discharge_destination")
+        if any(each.cause for each in self.concepts.values()):
+            found.add("cause_of_death")
+        return found
 
     @property
     def rules(self) -> tuple[str, ...]:

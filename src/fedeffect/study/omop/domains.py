@@ -6,6 +6,9 @@ Domain = Literal["condition", "drug", "procedure", "measurement", "observation",
 DOMAINS: tuple[Domain, ...] = get_args(Domain)
 CORE_DOMAINS, OPTIONAL_DOMAINS = DOMAINS[:4], DOMAINS[4:]
 """Many sound databases have no records of the second kind."""
+Particular = Literal["race", "ethnicity", "care_site", "discharge_destination", "cause_of_death"]
+PARTICULARS: tuple[Particular, ...] = get_args(Particular)
+"""The fields that no study reads unless a hospital's policy names them."""
 TABLES: dict[Domain, str] = {
     "condition": "condition_occurrence",
     "drug": "drug_exposure",

@@ -16,12 +16,14 @@ from fedeffect.study.grammar import and_terms, as_term, renamed
 from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
 from fedeffect.study.omop import columns, measures
 from fedeffect.study.omop.atlas import parse_export
+from fedeffect.study.omop.charlson import with_charlson
 from fedeffect.study.omop.checks import check_known_by_landmark
 from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design, design_of, outcomes_of
+from fedeffect.study.omop.domains import PARTICULARS
 from fedeffect.study.omop.sections import LONGEST_DAYS, Entry, Lookback, NewUsers, Window
 from fedeffect.study.omop.sets import Concepts, ConceptSet, as_set
-from fedeffect.study.roles import formulas
+from fedeffect.study.roles import formulas, uses
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 
@@ -35,6 +37,7 @@ MAX_LOOKBACKS = 200
 MAX_WINDOWS = 8
 
 _ANY_DEATH = ConceptSet(death=True)
+_QUALIFIERS = ("results", "discharged_to", "during")
 _NAME = re.compile(r"[a-z_][a-z0-9_]{0,99}")
 _WORDS = ("and", "or", "not", "in", "is", "null", "like", "between", "true", "false")
 
@@ -100,7 +103,7 @@ def lowered(study: Study) -> Study:
     """A folded study, with its design's rules in its cohort and its concept sets' columns in place."""
     if not study.is_omop:
         return study
-    study = _with_design_columns_excluded(_with_folded_sections(study))
+    study = _with_columns_read(with_charlson(_with_folded_sections(study)))
     if study.follow_up:
         study = _with_risk_of_death(study)
     _check_next(study)
@@ -137,8 +140,9 @@ def lowered(study: Study) -> Study:
     )
 
 
-def _with_design_columns_excluded(study: Study) -> Study:
-    """A column that the design reads for itself, such as a proxy, must not be adjusted for as history."""
+def _with_columns_read(study: Study) -> Study:
+    """Notes which optional columns it reads. One that the design reads for itself, such as a proxy, must not
+    be adjusted for as history."""
     summed_up = (study.lookbacks or {}) | (study.measures or {})
     read = sources((name for _, name in study.design.columns), formulas(study))
     sets = {summed_up[name].concepts if name in summed_up else name for name in read} & {
@@ -148,7 +152,9 @@ def _with_design_columns_excluded(study: Study) -> Study:
     assert index
     excluded = tuple(sorted(sets.union(index.excluded_covariates or ()))) or UNSET
     key = "new_users" if study.new_users else "entry"
-    return replace(study, **{key: replace(index, excluded_covariates=excluded)})
+    used = {column for _, column in uses(study)}.difference(study.concepts or (), summed_up)
+    labelled = tuple(name for name in PARTICULARS if name in used and name in columns.LABELLED) or UNSET
+    return replace(study, **{key: replace(index, excluded_covariates=excluded, labelled=labelled)})
 
 
 def _with_risk_of_death(study: Study) -> Study:
@@ -309,7 +315,7 @@ def _check_controls(design: Design, controls: tuple[str, ...]) -> None:
         control = design.concepts[name]
         if _listed(design, name) == _listed(design, design.outcomes[0]) and not control.included:
             raise StudyError(f"`negative_controls` cannot hold {name!r}, which is the outcome under study.")
-        is_qualified_alike = (control.results, control.during) == (outcome.results, outcome.during)
+        is_qualified_alike = all(getattr(control, key) == getattr(outcome, key) for key in _QUALIFIERS)
         if is_qualified_alike and (shared := {*control.included} & {*outcome.included}):
             raise StudyError(
                 f"`negative_controls` cannot hold {name!r}, which has the concept {min(shared)} of the "

@@ -39,7 +39,10 @@ REASONS: dict[str, Reason] = {
     "one-day records": Reason(
         "it rests on stays or exposures that nearly all end on the day when they start", 0.1, stops="never"
     ),
-    "blank results": Reason("many of its records have no value_as_concept_id", 0.25),
+    "blank results": Reason(
+        "many of its records have no value_as_concept_id, or lack the destination or cause that it reads",
+        0.25,
+    ),
     "results that may be lost": Reason(
         "many patients have only tests with no value_as_concept_id", stops="never"
     ),

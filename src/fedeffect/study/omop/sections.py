@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from fedeffect.study.errors import StudyError
+from fedeffect.study.omop.domains import Particular
 
 LONGEST_DAYS = 73_050  # two centuries, so that a window can stand for "at any time"
 LONGEST_GRACE = 30  # a site stores a patient's history again for each of its days
@@ -58,6 +59,8 @@ class _Index(Section, frozen=True, kw_only=True):
     """Concept sets whose first record after day 0 ends follow-up."""
     excluded_covariates: tuple[str, ...] | UnsetType = UNSET
     """Concept sets that are left out of the history and the common measurements, as the arms' are."""
+    labelled: tuple[Particular, ...] | UnsetType = UNSET
+    """Which of `columns.LABELLED` the study reads. Parsing sets it."""
 
 
 class NewUsers(_Index, frozen=True, kw_only=True):

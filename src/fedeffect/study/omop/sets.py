@@ -85,6 +85,8 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     """A measurement or observation counts only if its `value_as_concept_id` is one of these."""
     ignored_results: ConceptIds = ()
     """Results that are known not to count, so that no site asks about them."""
+    discharged_to: ConceptIds = ()
+    """A visit counts only if it ended in one of these places, and is then dated to its last day."""
     names: Annotated[tuple[Annotated[str, Meta(max_length=255)], ...], Meta(max_length=1000)] = ()
     """What a site's vocabulary may call the local ids that the set lists."""
     during: str | None = None
@@ -95,6 +97,8 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     """The entry event's set. This outcome is its first episode that starts after the entry episode's end."""
     death: bool | Literal["during"] = False
     """Whether the patient's death counts as a record too: any death, or only one `during` that set."""
+    cause: str | None = None
+    """Another set. A death counts only if its cause is one of that set's concepts."""
     of: str | None = None
     """Another set, whose episodes stand in place of records."""
     atlas: str | None = None
@@ -118,7 +122,7 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def listed(self) -> tuple[int, ...]:
         """The ids that decide which records count."""
-        return (*self.ids, *self.results)
+        return (*self.ids, *self.results, *self.discharged_to)
 
     @property
     def neighbours(self) -> tuple[Without, ...]:
@@ -130,7 +134,7 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
         """The other sets that its keys name, but for `next`."""
         return [
             name
-            for name in (self.of, self.during, *(each.concepts for each in self.neighbours))
+            for name in (self.of, self.during, self.cause, *(each.concepts for each in self.neighbours))
             if name is not None
         ]
 
@@ -159,7 +163,9 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
 
     def with_names(self, rename: Callable[[str], str]) -> "ConceptSet":
         """With each name of another set rewritten. One neighbour is then written as a list of one."""
-        names = {key: rename(name) for key in ("of", "during", "next") if (name := getattr(self, key))}
+        names = {
+            key: rename(name) for key in ("of", "during", "cause", "next") if (name := getattr(self, key))
+        }
         neighbours = [replace(each, concepts=rename(each.concepts)) for each in self.neighbours]
         with_ = tuple(each for each in neighbours if isinstance(each, With))
         return replace(self, **names, with_=with_, without=tuple(neighbours[len(with_) :]))
@@ -183,7 +189,11 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
                 f'In {name!r}, death = true counts any death. Write death = "during" to count only those '
                 f"during {self.during!r}."
             )
-        if 0 in self.included:
+        if self.cause and not self.death:
+            raise StudyError(f"{owner} has a `cause`, so it needs the key `death`.")
+        if self.discharged_to and not self.included:
+            raise StudyError(f"{owner} has `discharged_to`, so it must include some kinds of visit.")
+        if 0 in (*self.included, *self.discharged_to):
             raise StudyError(f"{owner} lists 0, which stands for every unmapped record.")
         if self.ignored_results and not self.results:
             raise StudyError(f"{owner} has `ignored_results`, so it needs `results`.")
@@ -206,7 +216,7 @@ class ConceptSet(Concepts, frozen=True, kw_only=True, omit_defaults=True):
         chain = (*source, *self.refinements)
         if not self.death:
             return chain
-        deaths = (Deaths(), *self._during) if self.death == "during" else (Deaths(),)
+        deaths = (Deaths(cause=self.cause or ""), *(self._during if self.death == "during" else ()))
         return (AnyOf(parts=(chain, deaths)),)
 
     @property
@@ -251,6 +261,8 @@ def set_in_words(concepts: ConceptSet, name: Naming) -> str:
     parts = [concepts.of] if concepts.of else concepts.lists_in_words(name)
     if concepts.results:
         parts.append(f"a test only with the result {', '.join(map(name, concepts.results))}")
+    if concepts.discharged_to:
+        parts.append(f"a visit only as its discharge to {' or '.join(map(name, concepts.discharged_to))}")
     if concepts.cohort:
         parts.append(f"by ATLAS's rules, {words_of(concepts.cohort.criteria, name)}")
     if parts and concepts.refinements:
@@ -265,4 +277,6 @@ def set_in_words(concepts: ConceptSet, name: Naming) -> str:
 
 
 def death_in_words(concepts: ConceptSet) -> str:
-    return f"death during {concepts.during}" if concepts.death == "during" else "any death"
+    limits = f" from {concepts.cause}" * bool(concepts.cause)
+    limits += f" during {concepts.during}" * (concepts.death == "during")
+    return f"death{limits}" if limits else "any death"

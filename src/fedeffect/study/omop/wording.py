@@ -106,7 +106,7 @@ def _follow_up(design: Design) -> Iterator[str]:
     if design.from_discharge:
         yield "A transfer is no discharge. A patient who dies in hospital counts as dying on the first day."
     yield from _censoring(design)
-    if design.concepts[design.outcomes[0]].death is not True:
+    if (outcome := design.concepts[design.outcomes[0]]).death is not True or outcome.cause:
         yield "Where a hospital records deaths, one that is not the outcome is a competing event."
 
 
@@ -132,6 +132,8 @@ def _qualifications(design: Design, name: str) -> Iterator[str]:
         yield f"Records of {name} with at most {_days(concepts.gap_days)} between them are one episode."
     if concepts.results:
         yield f"A test counts as {name} only with one of the listed results."
+    if concepts.discharged_to:
+        yield f"A visit counts as {name} on its last day, and only if it ended in one of the listed places."
     if concepts.during and concepts.included:
         yield f"A record counts as {name} only during {concepts.during}."
     if concepts.death:

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from fedeffect.study.omop.criteria.base import Criterion, Naming, Read, Reads, Scope, Table, whole
 from fedeffect.study.omop.domains import DOMAINS, TABLES, Domain
 
@@ -43,18 +45,23 @@ class Deaths(Criterion, frozen=True):
     """Each patient's earliest date of death."""
 
     is_source = True
+    cause: str = ""
+    """A named set, among whose concepts any of her records of death must have its cause. Empty for any."""
 
     def query(self, rows: str, scope: Scope) -> str:
+        has_cause = f"bool_or(cause IN (FROM {scope.members(self.cause)}))" if self.cause else "true"
         return whole(
             f"""SELECT person, min(day) AS day, min(day) AS last_day FROM {scope.records("death", "", False)}
-            WHERE day NOTNULL GROUP BY person"""
+            WHERE day NOTNULL GROUP BY person HAVING {has_cause}"""
         )
 
     def words(self, name: Naming) -> str:
-        return "any death"
+        return f"death from {self.cause}" if self.cause else "any death"
 
     def reads(self, named: Reads) -> Iterator[Read]:
         yield Read(concepts="", table="death")
+        if self.cause:
+            yield from (replace(read, role="neighbour") for read in named(self.cause))
 
 
 class Records(Criterion, frozen=True):
