@@ -45,23 +45,28 @@ DOMAINS = {
     8: "Device",
 }
 COLUMNS = {
-    "person": "person_id gender_concept_id year_of_birth race_concept_id ethnicity_concept_id",
+    "person": "person_id gender_concept_id year_of_birth",
     "observation_period": "person_id observation_period_start_date observation_period_end_date",
-    "death": "person_id death_date cause_concept_id",
+    "death": "person_id death_date",
     "drug_exposure": "person_id drug_concept_id drug_exposure_start_date drug_exposure_end_date days_supply",
     "condition_occurrence": "person_id condition_concept_id condition_start_date "
     "condition_status_concept_id condition_type_concept_id",
     "measurement": "person_id measurement_concept_id measurement_date value_as_number unit_concept_id "
     "value_as_concept_id",
     "procedure_occurrence": "person_id procedure_concept_id procedure_date",
-    "visit_occurrence": "person_id visit_concept_id visit_start_date visit_end_date "
-    "discharged_to_concept_id care_site_id",
+    "visit_occurrence": "person_id visit_concept_id visit_start_date visit_end_date",
     "observation": "person_id observation_concept_id observation_date",
     "device_exposure": "person_id device_concept_id device_exposure_start_date",
     "concept": "concept_id concept_name domain_id standard_concept",
     "concept_ancestor": "ancestor_concept_id descendant_concept_id",
     "vocabulary": "vocabulary_id vocabulary_version",
 }
+FURTHER = {
+    "person": "race_concept_id ethnicity_concept_id",
+    "death": "cause_concept_id",
+    "visit_occurrence": "discharged_to_concept_id care_site_id",
+}
+"""Written only where a row has them."""
 TABLES = dict(zip(DOMAINS, list(COLUMNS)[3:10], strict=True))
 STUDY = {
     "outcome": "bleed",
@@ -107,7 +112,8 @@ class Database:
 
     def table(self, name):
         columns = {}
-        for at, column in enumerate(COLUMNS[name].split()):
+        usual, further = COLUMNS[name].split(), FURTHER.get(name, "").split()
+        for at, column in enumerate((usual + further)[: max(map(len, [usual, *self.rows[name]]))]):
             values = [row[at] if at < len(row) else None for row in self.rows[name]]
             if column.endswith("_date"):
                 columns[column] = pa.array(
@@ -125,7 +131,7 @@ class Database:
             if as_csv:
                 with (folder / f"{name}.csv").open("w", newline="") as file:
                     rows = (row.values() for row in self.table(name).to_pylist())
-                    csv.writer(file).writerows([COLUMNS[name].split(), *rows])
+                    csv.writer(file).writerows([self.table(name).column_names, *rows])
             else:
                 pq.write_table(self.table(name), folder / f"{name}.parquet")
         return folder

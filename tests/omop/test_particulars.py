@@ -100,7 +100,7 @@ def test_a_death_from_another_cause_competes(tmp_path):
 def test_a_site_that_never_fills_the_field_is_not_read_as_having_no_events(outcome, tmp_path):
     made = database().patient(99, TAKES, (cdm.BLEED, 5))
     for person in range(40):
-        made.patient(person, TAKES, (cdm.ADMISSION, 3, 5, 0), deaths=[50])
+        made.patient(person, TAKES, (cdm.ADMISSION, 3, 5, 0)).rows["death"].append((person, 50, 0))
     table = cdm.compiled(made, tmp_path, cdm.study(outcome="end", concepts={"end": outcome}))
     assert ("blank results", "end") in {
         (each.reason, each.concept_set) for each in table.provenance.doubts if each.could_matter

@@ -47,7 +47,7 @@ def _of_ties(counted: Counted, patients: float, waited: float) -> tuple[Floats, 
     ratio = as_if / unstarted
     error = np.minimum(np.sqrt(np.square(of_as_if) + np.square(ratio * of_unstarted)) / unstarted, ratio / 2)
     effect = (later[1] + 2 * NOISE) / (later[0] + 2 * NOISE)
-    through = np.maximum(floats([patients - total(unstarted), patients * waited]), NOISE)
+    through = np.maximum(np.array([patients - total(unstarted), patients * waited]), NOISE)
     orders, moves = [], []
     for share in (ratio + error) / np.minimum(effect, 1.0), ratio / np.maximum(effect, 1.0):
         after_choice = np.minimum(share, 1.0)
