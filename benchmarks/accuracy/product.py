@@ -32,7 +32,7 @@ def measure(trial: Trial, spread: Spread) -> Product:
     names = [site.name for site in world.sites]
     with tempfile.TemporaryDirectory(prefix="accuracy-") as scratch:
         made = spread(
-            partial(_on_disk, trial, Path(scratch)) if trial.large else partial(_in_memory, trial), names
+            partial(on_disk, trial, Path(scratch)) if trial.large else partial(_in_memory, trial), names
         )
         tables, truths = zip(*made, strict=True)
         present = dict(zip(names, tables, strict=True))
@@ -79,7 +79,7 @@ def _in_memory(trial: Trial, site: str) -> tuple[Table, Truth]:
     return memory_table(patients.table), patients.truth
 
 
-def _on_disk(trial: Trial, scratch: Path, site: str) -> tuple[Table, Truth]:
+def on_disk(trial: Trial, scratch: Path, site: str) -> tuple[Table, Truth]:
     """As a deployed site holds its rows. The Parquet file lasts only until its snapshot is made."""
     with tempfile.TemporaryDirectory(dir=scratch) as extract:
         truth = write(trial.world, Path(extract), sites=[site])
