@@ -52,9 +52,9 @@ class Shape(IntEnum):
     BUMP = 4  # nearly exp(-16.5 t t)
 
 
-def take(codes: NDArray[Code], rows: NDArray[np.intp], out: NDArray[Code] | None = None) -> NDArray[Code]:
+def take(codes: NDArray[Code], rows: NDArray[np.intp]) -> NDArray[Code]:
     """The codes of the given rows."""
-    taken = np.empty((len(codes), len(rows)), codes.dtype) if out is None else out
+    taken = np.empty((len(codes), len(rows)), codes.dtype)
     if native.kernels:
         kernel = native.kernels.take if codes.itemsize == 2 else native.kernels.take_bytes
         kernel(*native.dense(codes, rows.astype(np.int64, copy=False)), taken)

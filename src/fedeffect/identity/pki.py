@@ -195,13 +195,6 @@ def renewed(certificate_der: bytes, issuer_pem: str, issuer_key: Key, now: float
     )
 
 
-def self_signed(name: str, host: str) -> tuple[bytes, bytes]:
-    """A certificate and its new key, for a process whose peers are told the certificate itself."""
-    key, subject = new_key(), _subject(Identity("coordinator", name))
-    builder = _member(subject, key.public_key(), subject, key, 0, 1e10, host)  # valid by any clock
-    return _sign(builder, key).encode(), key_to_pem(key)
-
-
 def _member(
     subject: x509.Name,
     public_key: Any,

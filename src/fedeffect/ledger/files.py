@@ -28,7 +28,7 @@ from fedeffect.ledger.errors import DiskFull, Unavailable
 from fedeffect.ledger.record import DIGEST
 from fedeffect.ledger.seams import SHELVES
 from fedeffect.ledger.tasks import SharedRun, Tasks, for_each, log, pages
-from fedeffect.support.disk import NO_ROOM, UNREADABLE, sync_path
+from fedeffect.support.disk import NO_ROOM, UNREADABLE, locked, sync_path
 from fedeffect.support.threads import Threads
 
 S = TypeVar("S")
@@ -100,8 +100,7 @@ def _locking(folder: Path, kind: int) -> Iterator[bool]:
     """Gives whether another's lock is in the way. A folder that cannot be locked has none."""
     with ExitStack() as stack:
         try:
-            stack.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
-            fcntl.flock(descriptor, kind)
+            stack.enter_context(locked(folder, kind))
             is_held = False
         except OSError as error:
             is_held = isinstance(error, BlockingIOError)

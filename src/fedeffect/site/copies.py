@@ -1,7 +1,6 @@
 """The copies of patients' rows in a site's `data` folder, and their removal."""
 
 import fcntl
-import os
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from fedeffect.site.home import SiteHome
 from fedeffect.site.tables.snapshots import is_made_here
+from fedeffect.support.disk import locked
 
 _CHECK, _RANDOM_NAME = "check-", "[a-z0-9_]" * 8  # as `tempfile` makes one
 
@@ -27,14 +27,17 @@ def check_folder(home: SiteHome) -> Iterator[Path]:
     """A scratch folder for `site check`. If that is killed, the lock goes, and the folder can be swept."""
     home.make_data_folder()
     sweep_checks(home)
-    with _locked(home, fcntl.LOCK_SH), tempfile.TemporaryDirectory(prefix=_CHECK, dir=home.data) as scratch:
+    with (
+        locked(home.data, fcntl.LOCK_SH),
+        tempfile.TemporaryDirectory(prefix=_CHECK, dir=home.data) as scratch,
+    ):
         yield Path(scratch)
 
 
 def sweep_checks(home: SiteHome) -> None:
     """Removes what checks have left behind, unless one is running."""
     if folders := [path for path in home.data.glob(_CHECK + _RANDOM_NAME) if _is_left_by_check(path)]:
-        with suppress(BlockingIOError, FileNotFoundError), _locked(home, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        with suppress(BlockingIOError, FileNotFoundError), locked(home.data, fcntl.LOCK_EX | fcntl.LOCK_NB):
             for folder in folders:
                 shutil.rmtree(folder)
 
@@ -56,13 +59,3 @@ def drop_copies(home: SiteHome) -> None:
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         with suppress(OSError):  # a link to another disk, or a disk mounted there, stays
             folder.rmdir()
-
-
-@contextmanager
-def _locked(home: SiteHome, how: int) -> Iterator[None]:
-    folder = os.open(home.data, os.O_RDONLY)
-    try:
-        fcntl.flock(folder, how)
-        yield
-    finally:
-        os.close(folder)

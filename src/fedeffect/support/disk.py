@@ -1,6 +1,7 @@
 """Making files survive a power cut, and what each error of a disk means."""
 
 import errno
+import fcntl
 import os
 import secrets
 import shutil
@@ -32,6 +33,17 @@ def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def locked(folder: Path, how: int = fcntl.LOCK_EX) -> Iterator[None]:
+    """Holds `flock` on a folder. A lock ends with its holder, however that ends."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, how)
+        yield
     finally:
         os.close(descriptor)
 

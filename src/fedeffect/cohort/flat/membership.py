@@ -35,7 +35,6 @@ class Members(NamedTuple):
 class CohortMembership:
     def __init__(self, question: Question, table: Table) -> None:
         self._question, self._rows, self._starts = question, table.rows, _patient_starts(table)
-        self._table = table
         self._treatment = condition_masks(question.treatment, table)
         self._cohort = _cohort(question, table)
         if question.follow_up:

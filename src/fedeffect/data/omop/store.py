@@ -5,9 +5,8 @@
 
 import datetime
 import fcntl
-import os
-from collections.abc import Hashable, Iterator
-from contextlib import contextmanager
+from collections.abc import Hashable
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +23,7 @@ from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.dictionary.guesses import Guess
 from fedeffect.exact.message import sha256
 from fedeffect.support import checked
+from fedeffect.support.disk import locked
 
 INDEX = "index"
 RULES = 3
@@ -136,18 +136,12 @@ class Store:
         return tuple(each for each in self.index.guesses if each.column in columns)
 
 
-@contextmanager
-def held(folder: Path, *, alone: bool = False) -> Iterator[None]:
+def held(folder: Path, *, alone: bool = False) -> AbstractContextManager[None]:
     """Readers hold a store's folder, so that a refresh leaves it. Whoever deletes it must hold it `alone`.
 
-    That raises BlockingIOError if there is a reader. A lock ends with its holder, however that ends.
+    That raises BlockingIOError if there is a reader.
     """
-    opened = os.open(folder, os.O_RDONLY)
-    try:
-        fcntl.flock(opened, fcntl.LOCK_EX | fcntl.LOCK_NB if alone else fcntl.LOCK_SH)
-        yield
-    finally:
-        os.close(opened)
+    return locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB if alone else fcntl.LOCK_SH)
 
 
 def _readable(access: Access) -> list[cdm.CdmTable]:

@@ -47,7 +47,6 @@ _MOST_FITS = 3
 _SETTLED = 0.1
 """The variance of a step in the predictor, under which another would gain little."""
 _PRECISION = 1.0  # of each coefficient's prior
-_LINKS = {"continuous": "identity", "binary": "logistic", "survival": "log"}
 
 
 @dataclass(frozen=True, eq=False)

@@ -150,10 +150,6 @@ class SharedModels:
     def linear(self) -> NDArray[np.bool_]:
         return np.array([link == "identity" for link in self.links])
 
-    def held(self, propensity: Floats) -> Floats:
-        """That on which a weight is built."""
-        return held_propensity(propensity, self.treated_share)
-
     def allowed(self, terms: Sequence[Term]) -> NDArray[np.bool_]:
         """(models, terms): only a model by arm may depend on the arm."""
         return self._allowed(np.array([self.columns.arm in term for term in terms], bool))

@@ -40,7 +40,6 @@ class Prior:
 
 @dataclass(frozen=True)
 class Posterior:
-    mode: Floats
     factor: Floats  # Cholesky factor of curvature + dispersion / variance
     variance: Floats
     dispersion: float
@@ -82,7 +81,7 @@ class Quadratic:
                 loss = self.loss - dot(step, self.score - matvec(self.curvature, step) / 2)
                 spare = max(self.rows - float(total(determined)), 0.0)
                 dispersion = max((2 * max(float(loss), 0.0) + 0.5) / (spare + 1), 1e-4)
-        return Posterior(linalg.solve_factored(factor, target), factor, variance, dispersion)
+        return Posterior(factor, variance, dispersion)
 
 
 def factorise(curvature: Floats, penalty: Floats) -> Floats:

@@ -1,14 +1,12 @@
 """Keeps the book in `HOME/decisions.json`, where the node and the hospital's commands all change it."""
 
 import dataclasses
-import fcntl
 import hmac
-import os
 import secrets
 import socket
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -20,6 +18,7 @@ from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
 from fedeffect.site.decisions.policies import Policies
 from fedeffect.site.home import SAVING_S, SiteHome
+from fedeffect.support.disk import locked
 from fedeffect.wire.decisions import Decision, Exchanged
 
 _COPYING_S = 0.05  # by judgement, longer than it takes to write a policy file
@@ -169,7 +168,7 @@ class BookStore:
         return Seal(self._home.pin_secret())
 
     def _change(self, change: Callable[[Book], Book]) -> Book:
-        with self._turn():
+        with locked(self._home.keys):
             before = book = self.read()
             if files := earlier.files(self._home):
                 book = earlier.carried(self._home, book, self._signer)
@@ -185,12 +184,3 @@ class BookStore:
         fields = {field.name: getattr(book, field.name) for field in dataclasses.fields(book)}
         fields["checksum"] = sha256(msgspec.json.encode(fields))
         write_file(self._home.decisions_file, msgspec.json.format(msgspec.json.encode(fields)))
-
-    @contextmanager
-    def _turn(self) -> Iterator[None]:
-        folder = os.open(self._home.keys, os.O_RDONLY)
-        try:
-            fcntl.flock(folder, fcntl.LOCK_EX)
-            yield
-        finally:
-            os.close(folder)
