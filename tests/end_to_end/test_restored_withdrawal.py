@@ -14,7 +14,7 @@ import pytest
 from fedeffect.client import Client
 from fedeffect.coordinator.cluster.restores import LOOK_S
 from fedeffect.site import operator
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire import network_api, routes
 from fedeffect.wire.dial import Rejected
@@ -64,7 +64,7 @@ def test_a_removal_outlasts_a_second_restore_and_a_return_does_too(stack):
     def restore(backup):
         restore_alone(machines, backup)
         exchange(witness)
-        eventually(lambda: not BookStore(SiteHome(witness)).is_silent())
+        eventually(lambda: not DecisionStore(SiteHome(witness)).is_silent())
 
     eventually(lambda: len(machines.operator.sites()) == 2)
     machines.follow("fedeffect coordinator backup --home c1 --out monday")

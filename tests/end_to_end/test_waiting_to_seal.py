@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 
 from fedeffect.site import operator
 from fedeffect.site.access.coordinators import Seating
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from tests.end_to_end.network import Network, eventually, fedeffect
 from tests.site.harness import patients
@@ -42,7 +42,7 @@ def test_a_site_with_six_treated_patients_waits_until_it_can_seal(tmp_path):
         def submit_after_a_change(key):
             former = Seating({"coordinator-1": 0, "coordinator-2": 1, "removed": 2})
             for home in homes.values():
-                BookStore(home).accept_seating(msgspec.json.encode(former))
+                DecisionStore(home).accept_seating(msgspec.json.encode(former))
             waiting = network.json("submit", study, "--key", key)["study"]
             eventually(lambda: all(("summary", "score") in sent(name, waiting) for name in LARGE))
             assert "envelopes" not in dict(sent("north", waiting))

@@ -11,7 +11,7 @@ import pytest
 from fedeffect.identity import home
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from tests.end_to_end.network import eventually
 from tests.end_to_end.test_deploying import enrol, step
@@ -45,7 +45,7 @@ def test_a_write_that_fails_leaves_nothing(tmp_path, monkeypatch):
 
 @as_root
 def test_a_running_node_can_read_roots_withdrawal_at_once(tmp_path):
-    BookStore(SiteHome(path := users_home(tmp_path, "site"))).withdraw()
+    DecisionStore(SiteHome(path := users_home(tmp_path, "site"))).withdraw()
     assert not roots(path)
 
 
@@ -111,4 +111,4 @@ def test_a_withdrawal_that_an_earlier_release_left_unreadable_can_be_told(tmp_pa
     site = SiteHome(enrol(tmp_path, "site", "county"))
     site.withdrawn_file.touch()
     monkeypatch.setattr(Path, "read_text", read_text)
-    assert BookStore(site).carry_over().log.standing("withdrawal")
+    assert DecisionStore(site).carry_over().log.standing("withdrawal")

@@ -14,8 +14,8 @@ from fedeffect.coordinator.cluster.restores import HEARING_S
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.identity import pki
 from fedeffect.site.access.policy import ColumnRules, Policy, PolicyError
-from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Seal, Signer
+from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.site.decisions.policies import Policies
 from fedeffect.wire import api, site_api
@@ -50,7 +50,7 @@ def denied_by(policy):
 
 @dataclass(frozen=True)
 class Disk:
-    book: Book = field(default_factory=Book)
+    local_log: LocalLog = field(default_factory=LocalLog)
     file: Policy = field(default_factory=lambda: policy_denying(()))
     is_mistyped: bool = False
     seen: tuple = ()
@@ -112,7 +112,7 @@ class History:
 
 
 class HospitalMachine(Caller):
-    """It does with `Book` and `Machine` what `site.decisions.membership` and the node do."""
+    """It does with `LocalLog` and `Machine` what `site.decisions.membership` and the node do."""
 
     def __init__(self, world, name, history):
         super().__init__(world, name)
@@ -144,17 +144,21 @@ class HospitalMachine(Caller):
 
     async def reconcile(self, machine, carried=()):
         while True:
-            request, asked_at, self.has_called = machine.request(self.disk.book), now(), True
+            request, asked_at, self.has_called = machine.request(self.disk.local_log), now(), True
             reply = await self.ask(lambda sites, request=request: sites.decisions.exchange(SITE, request))
             self.is_known = True
-            book = self.disk.book.exchanged(SIGNER, reply, machine.node, is_news=machine.has_been_in_step)
-            if book.entries != self.disk.book.learn(SIGNER, reply.entries).entries:
-                self.world.check(self.disk.book.is_withdrawn, "rejoining holds", "a machine withdrew unasked")
+            local_log = self.disk.local_log.exchanged(
+                SIGNER, reply, machine.node, is_news=machine.has_been_in_step
+            )
+            if local_log.entries != self.disk.local_log.learn(SIGNER, reply.entries).entries:
+                self.world.check(
+                    self.disk.local_log.is_withdrawn, "rejoining holds", "a machine withdrew unasked"
+                )
                 self.history.restrictions.append(made := Restriction(SITE, now()))
                 carried = *carried, made
-            self.disk = replace(self.disk, book=book)
-            machine.exchanged(self.disk.book, reply, asked_at, now())
-            if not machine.is_behind(self.disk.book, now()):
+            self.disk = replace(self.disk, local_log=local_log)
+            machine.exchanged(self.disk.local_log, reply, asked_at, now())
+            if not machine.is_behind(self.disk.local_log, now()):
                 break
         for each in carried:
             each.acknowledged_at = min(each.acknowledged_at, now())
@@ -163,13 +167,13 @@ class HospitalMachine(Caller):
         cursor, terms, term_began_at = "", 0, 0.0
         while True:
             try:
-                book = self._look()
-                self.disk = replace(self.disk, book=book)
-                if machine.is_behind(book, now()):
+                local_log = self._look()
+                self.disk = replace(self.disk, local_log=local_log)
+                if machine.is_behind(local_log, now()):
                     await self.reconcile(machine, self._readable())
                 if terms != machine.terms:
                     terms, term_began_at = machine.terms, now()
-                standing = machine.standing(self.disk.book, now())
+                standing = machine.standing(self.disk.local_log, now())
                 if standing == "withdrawn":
                     await asyncio.sleep(2)
                     machine.lost_contact()
@@ -188,10 +192,10 @@ class HospitalMachine(Caller):
         self._looks += 1
         disk, nonce = self.disk, f"{self.name}-{self._looks}"
         if disk.is_mistyped:
-            return self.policies.enter_mistake(disk.book, nonce)
+            return self.policies.enter_mistake(disk.local_log, nonce)
         if disk.seen[-1:] != (disk.file,):
             self.disk = replace(disk, seen=(*disk.seen, disk.file))
-        return self.policies.enter(disk.book, disk.file, nonce)
+        return self.policies.enter(disk.local_log, disk.file, nonce)
 
     def _readable(self):
         """No exchange carries a denial that has only ever been in a mistyped file."""
@@ -199,20 +203,20 @@ class HospitalMachine(Caller):
         return tuple(each for each in self.disk.unsent if not (self.disk.is_mistyped and each.of in unread))
 
     def _settled_policy(self):
-        book, own = self.disk.book, self.disk.file
-        if self.disk.is_mistyped or not self.policies.has_entered(book, own):
+        local_log, own = self.disk.local_log, self.disk.file
+        if self.disk.is_mistyped or not self.policies.has_entered(local_log, own):
             raise PolicyError
-        self.disk = replace(self.disk, book=self.policies.note(book, own))
+        self.disk = replace(self.disk, local_log=self.policies.note(local_log, own))
         return self.policy
 
     @property
     def policy(self):
-        return self.policies.in_force(self.disk.book, self.disk.file)
+        return self.policies.in_force(self.disk.local_log, self.disk.file)
 
     async def _answer(self, machine, policy, term_began_at):
         """A registration stands for any answer, since the same check of the lease lets both in."""
         offer, lease = site_api.Registration(rows=100, columns=COLUMNS, protocol=api.PROTOCOL), machine.lease
-        refused = denied_by(policy) | self.disk.book.log.rejected
+        refused = denied_by(policy) | self.disk.local_log.log.rejected
         await asyncio.sleep(self.world.random.choice([0, 0, 0.5, 6]))  # it was frozen, or the upload was slow
         sent_at = now()
         if not (await self.ask(lambda sites: sites.register(SITE, offer, str(lease)))).withdrawn:
@@ -220,7 +224,7 @@ class HospitalMachine(Caller):
 
     async def withdraw(self):
         self.history.restrictions.append(made := Restriction(SITE, now()))
-        self.disk = replace(self.disk, book=self.disk.book.withdraw(SIGNER, self._nonce()))
+        self.disk = replace(self.disk, local_log=self.disk.local_log.withdraw(SIGNER, self._nonce()))
         self.disk = replace(self.disk, unsent=(*self.disk.unsent, made))
         with suppress(TimeoutError):
             await self.reconcile(Machine("", self.name), [made])
@@ -228,7 +232,7 @@ class HospitalMachine(Caller):
     async def reject(self, study):
         self.history.restrictions.append(made := Restriction(study, now()))
         self.disk = replace(
-            self.disk, book=self.disk.book.reject(SIGNER, [study]), unsent=(*self.disk.unsent, made)
+            self.disk, local_log=self.disk.local_log.reject(SIGNER, [study]), unsent=(*self.disk.unsent, made)
         )
         with suppress(TimeoutError):
             await self.reconcile(Machine("", self.name), [made])
@@ -239,7 +243,7 @@ class HospitalMachine(Caller):
             await self.reconcile(Machine("", self.name))
             is_current = True
         self.history.lifted_at[SITE] = now()
-        self.disk = replace(self.disk, book=self.disk.book.rejoin(SIGNER, self._nonce()))
+        self.disk = replace(self.disk, local_log=self.disk.local_log.rejoin(SIGNER, self._nonce()))
         with suppress(TimeoutError):
             await self.reconcile(Machine("", self.name))
             if is_current:
@@ -255,7 +259,7 @@ class HospitalMachine(Caller):
         for column in sorted(denied_by(policy) - denied_by(self.disk.file)):
             self.history.restrictions.append(made := Restriction(column, now()))
             unsent = *unsent, made
-        if self.policies.has_entered(self.disk.book, policy):  # the edits have cancelled out
+        if self.policies.has_entered(self.disk.local_log, policy):  # the edits have cancelled out
             unsent = tuple(each for each in unsent if each.of not in SENSITIVE)
         self.disk = replace(self.disk, file=policy, unsent=unsent)
 
@@ -272,14 +276,16 @@ class HospitalMachine(Caller):
         with suppress(TimeoutError):
             await self.reconcile(Machine("", self.name))
         with suppress(PolicyError):
-            book = self.policies.accept(self.disk.book, self.disk.file, self._nonce())
-            self.disk = replace(self.disk, book=book)
+            local_log = self.policies.accept(self.disk.local_log, self.disk.file, self._nonce())
+            self.disk = replace(self.disk, local_log=local_log)
             for lifted in {*SENSITIVE} - denied_by(self.disk.file):
                 self.history.lifted_at[lifted] = now()
 
     def resume(self):
         self.history.lifted_at[MISTAKE] = now()
-        self.disk = replace(self.disk, book=self.policies.end_mistakes(self.disk.book, self._nonce()))
+        self.disk = replace(
+            self.disk, local_log=self.policies.end_mistakes(self.disk.local_log, self._nonce())
+        )
 
     def _nonce(self):
         return str(self.world.random.getrandbits(64))
@@ -294,14 +300,16 @@ class Bystander(Caller):
         self.task = asyncio.create_task(self._run())
 
     async def _run(self):
-        book, cursor = Book(), ""
+        local_log, cursor = LocalLog(), ""
         while True:
             if self.is_cut_off:
                 await asyncio.sleep(0.2)
-            elif self.machine.is_behind(book, asked_at := now()):
-                asked = self.machine.request(book)
+            elif self.machine.is_behind(local_log, asked_at := now()):
+                asked = self.machine.request(local_log)
                 reply = await self.call(lambda c, asked=asked: c.sites.decisions.exchange(self.name, asked))
-                self.machine.exchanged(book := book.learn(SIGNER, reply.entries), reply, asked_at, now())
+                self.machine.exchanged(
+                    local_log := local_log.learn(SIGNER, reply.entries), reply, asked_at, now()
+                )
                 self.era = reply.tally.era if reply.tally else self.era
             else:
                 poll = site_api.Poll(cursor=cursor, protocol=api.PROTOCOL, node=self.machine.node)
@@ -420,7 +428,7 @@ class Events:
         if is_orderly and max(history.doubted_at, history.unsettled_at) < history.restored_at:
             await asyncio.sleep(HEARING_S + 10)
             for machine in filter(lambda each: each.machine, self.machines):
-                doubts = names(machine.disk.book.log.standing("doubt"))
+                doubts = names(machine.disk.local_log.log.standing("doubt"))
                 is_cleared = RESTORE + self.bystander.era not in doubts
                 self.world.check(is_cleared, "no needless doubt", f"{machine.name} is in doubt")
             self.world.tally["restores that needed nobody"] += 1
@@ -437,7 +445,7 @@ class PolicyEvents(Events):
     """Policy files are edited, mistyped and put back."""
 
     ALWAYS = "start", "edit", "put_back"
-    KINDS = "mistype", "accept", "stop", "old_disk", "copied_disk", "lost_book", "cut_off", "wait"
+    KINDS = "mistype", "accept", "stop", "old_disk", "copied_disk", "lost_local_log", "cut_off", "wait"
 
     async def put_back(self, machine):
         """Any machine's file, or a draft that no node has read."""
@@ -454,13 +462,13 @@ class PolicyEvents(Events):
     async def copied_disk(self, machine):
         """The files of a disk that its node had looked at."""
         machine.stop()
-        seen = [disk for disk in self.disks if machine.policies.has_entered(disk.book, disk.file)]
+        seen = [disk for disk in self.disks if machine.policies.has_entered(disk.local_log, disk.file)]
         machine.disk = self.random.choice([Disk(), *seen])
         machine.start()
 
-    async def lost_book(self, machine):
+    async def lost_local_log(self, machine):
         machine.stop()
-        machine.disk = replace(machine.disk, book=Book(), seen=(), unsent=())
+        machine.disk = replace(machine.disk, local_log=LocalLog(), seen=(), unsent=())
         machine.start()
 
 
@@ -473,7 +481,7 @@ async def mend_everywhere(machines):
         machine.start()
     await asyncio.sleep(20)
     tally = machines[0].world.tally
-    if tally["old_disk"] or tally["copied_disk"] or tally["lost_book"]:
+    if tally["old_disk"] or tally["copied_disk"] or tally["lost_local_log"]:
         machines[0].resume()
 
 
@@ -501,14 +509,14 @@ async def decisions(world, kind=Events):
             machine.is_cut_off = False
             machine.start()
         await asyncio.sleep(40)
-        digests = {machine.disk.book.log.digest for machine in machines}
+        digests = {machine.disk.local_log.log.digest for machine in machines}
         world.check(len(digests) == 1, "one log", "the machines' logs still differ")
         return any(sent_at > now() - 25 for _, sent_at, _ in history.answers)
 
     if not await answers_again():
-        standings = {each.machine.standing(each.disk.book, now()) for each in machines}
+        standings = {each.machine.standing(each.disk.local_log, now()) for each in machines}
         world.check(standings & {"withdrawn", "unconfirmed", "removed"}, "told", "nobody knows why it is out")
-        is_excused = history.may_be_out() or all(each.disk.book.stays_out for each in machines)
+        is_excused = history.may_be_out() or all(each.disk.local_log.stays_out for each in machines)
         checker = "no needless doubt" if "unconfirmed" in standings else "rejoining holds"
         world.check(is_excused, checker, "nobody answers")
     world.tally["ended as a member by right"] += not history.may_be_out()

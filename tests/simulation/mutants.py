@@ -24,8 +24,8 @@ from fedeffect.ledger.rows import Queries
 from fedeffect.ledger.store import Store
 from fedeffect.ledger.term import Term
 from fedeffect.site.decisions import policies
-from fedeffect.site.decisions.book import Book
 from fedeffect.site.decisions.keys import Signer
+from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.policies import Policies
 from fedeffect.wire.decisions import names
 from tests.coordinator.toy import HomeInMemory
@@ -123,8 +123,8 @@ async def last_view(ledger_cache, sync=LedgerCache.sync):
     return ledger_cache._view
 
 
-def end_all_policies(_, book, *arguments):
-    return names(book.log.standing("policy"))
+def end_all_policies(_, local_log, *arguments):
+    return names(local_log.log.standing("policy"))
 
 
 def ignore_lease(service, site, _, check=DecisionService.check_lease):
@@ -156,7 +156,7 @@ MUTANTS = {
     ),
     "homes-keep-nothing": Mutant("decisions", "no needless doubt", [(HomeInMemory, "read", lambda *_: [])]),
     "withdrawal-not-entered": Mutant(
-        "decisions", "withdrawal holds", [(Book, "withdraw", lambda book, *_: book)]
+        "decisions", "withdrawal holds", [(LocalLog, "withdraw", lambda local_log, *_: local_log)]
     ),
     "no-doubt": Mutant("decisions", "silent in doubt", [(Restores, "_doubt", nothing)]),
     "needless-doubt": Mutant(
@@ -167,14 +167,14 @@ MUTANTS = {
     ),
     "witnesses-ignored": Mutant("decisions", "silent in doubt", [(_Restored, "is_behind", lambda *_: False)]),
     "rejection-stays-local": Mutant(
-        "decisions", "rejection holds", [(Book, "reject", lambda book, *_: book)]
+        "decisions", "rejection holds", [(LocalLog, "reject", lambda local_log, *_: local_log)]
     ),
     "edit-ends-unseen-policies": Mutant(
         "decisions", "denial holds", [(Policies, "_replaced", end_all_policies)]
     ),
     "any-file-is-an-edit": Mutant("policies", "denial holds", [(policies, "_keeps", lambda *_: True)]),
     "mistake-stays-local": Mutant(
-        "policies", "denial holds", [(Policies, "enter_mistake", lambda _, book, *names: book)]
+        "policies", "denial holds", [(Policies, "enter_mistake", lambda _, local_log, *names: local_log)]
     ),
     "rejoining-ends-nothing": Mutant(
         "decisions", "rejoining holds", [(Signer, "is_hospitals", lambda *_: False)]

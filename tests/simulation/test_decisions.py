@@ -7,7 +7,7 @@ import pytest
 from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
-from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import SealedPolicy
@@ -83,7 +83,7 @@ def test_a_withdrawal_outlasts_any_one_home_from_the_moment_that_it_is_acknowled
         await show(main, standby.disk)
         standby.start()
         await asyncio.sleep(10)
-        assert standby.disk.book.log.standing("withdrawal")
+        assert standby.disk.local_log.log.standing("withdrawal")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -131,7 +131,7 @@ def test_snapshots_of_every_coordinators_disk_do_not_lose_a_withdrawal(decider):
         starter.disk = disk
         starter.start()
         await asyncio.sleep(60)
-        assert len(history.answers) == answers and starter.disk.book.log.standing("doubt")
+        assert len(history.answers) == answers and starter.disk.local_log.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -186,7 +186,7 @@ def test_a_site_behind_a_firewall_does_not_vouch_for_a_hospital_whose_disk_went_
         await firewall
         main.start()
         await asyncio.sleep(60)
-        assert len(history.answers) == answers and main.disk.book.log.standing("doubt")
+        assert len(history.answers) == answers and main.disk.local_log.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -262,7 +262,7 @@ def test_a_witness_that_was_cut_off_does_not_have_the_last_word(witness):
             for _ in range(2):
                 await asyncio.sleep(5)
                 await main.reconcile(Machine("", main.name))
-        assert main.disk.book.log.standing("doubt")
+        assert main.disk.local_log.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -287,11 +287,11 @@ def test_nor_does_one_that_was_cut_off_only_for_the_networks_last_seconds(has_an
         await restore_on(world, backup, snapshots)
         await asyncio.sleep(15)
         await main.reconcile(Machine("", main.name))
-        asked = late.machine.request(Book())
+        asked = late.machine.request(LocalLog())
         await late.call(lambda coordinator: coordinator.sites.decisions.exchange("late", asked))
         await asyncio.sleep(2)
         await main.reconcile(Machine("", main.name))
-        assert main.disk.book.log.standing("doubt")
+        assert main.disk.local_log.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -328,7 +328,7 @@ def test_a_hospital_that_missed_a_restore_is_cleared_by_the_next_only_if_it_ran_
         await restore(world, world.pick().image())
         main.is_cut_off = False
         await asyncio.sleep(20)
-        assert len(main.disk.book.log.standing("doubt")) == is_restarted
+        assert len(main.disk.local_log.log.standing("doubt")) == is_restarted
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -345,7 +345,7 @@ def test_a_second_restore_during_the_hearing_of_the_first_needs_no_person(is_con
                 await main.call(lambda coordinator: coordinator.restores.confirm())
             await asyncio.sleep(3)
         await asyncio.sleep(20)
-        assert not main.disk.book.log.standing("doubt")
+        assert not main.disk.local_log.log.standing("doubt")
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -385,7 +385,7 @@ def test_a_running_hospital_that_joined_after_the_backup_is_listed_while_it_is_i
         main.start()
         await asyncio.sleep(20)
         listed = await main.call(lambda coordinator: coordinator.network.sites())
-        assert main.disk.book.log.standing("doubt") and SITE in {each.site for each in listed.sites}
+        assert main.disk.local_log.log.standing("doubt") and SITE in {each.site for each in listed.sites}
 
     simulate(scenario, 0, sizes=(3,))
 

@@ -19,7 +19,7 @@ from fedeffect.site import operator
 from fedeffect.site.access.policy import ColumnRules
 from fedeffect.site.copies import check_folder, sweep_checks
 from fedeffect.site.decisions import store
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.node import SiteNode
 from fedeffect.site.tables.snapshots import Snapshots
 from fedeffect.wire import site_api
@@ -284,7 +284,7 @@ async def test_a_hospital_can_withdraw_when_its_copies_fill_the_disk(site, monke
 
     monkeypatch.setattr(store, "write_file", write_file)
     assert await asyncio.to_thread(operator.withdraw, site.home.path)
-    assert site.script.log.standing("withdrawal") and store.BookStore(site.home).is_withdrawn()
+    assert site.script.log.standing("withdrawal") and store.DecisionStore(site.home).is_withdrawn()
 
 
 def test_a_decision_that_cannot_be_stored_says_why(site, monkeypatch):
@@ -383,7 +383,7 @@ async def test_a_standby_neither_registers_nor_answers_until_it_has_the_lease(si
     await until(lambda: len(site.script.sent("poll")) > 5)
     assert not (site.script.sent("register", "summary", "refuse") or operator.held_studies(site.home.path))
     site.home.policy_file.write_text(ALLOW_ALL)
-    BookStore(site.home).accept_policy()
+    DecisionStore(site.home).accept_policy()
     vars(site.script).update(is_taken=False, told={"vacant": True})
     await until(lambda: site.script.turn == 2)
     site.script.told = {}

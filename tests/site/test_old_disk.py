@@ -8,7 +8,7 @@ import pytest
 from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
 from fedeffect.site import operator
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from tests.end_to_end.hospitals import write_sites, write_study
 from tests.end_to_end.network import Network, eventually, fedeffect
@@ -23,11 +23,11 @@ def network(tmp_path):
 
 
 def is_withdrawn(home):
-    return BookStore(SiteHome(home)).is_withdrawn()
+    return DecisionStore(SiteHome(home)).is_withdrawn()
 
 
 def bars_early(home):
-    return not BookStore(SiteHome(home)).policy().columns.roles("early")
+    return not DecisionStore(SiteHome(home)).policy().columns.roles("early")
 
 
 def exchange(home):
@@ -37,7 +37,7 @@ def exchange(home):
 
 
 def until_policy_is_kept(home):
-    store = BookStore(site := SiteHome(home))
+    store = DecisionStore(site := SiteHome(home))
     eventually(lambda: store.has_settled(store.read(), site.policy()))
     exchange(home)
 
@@ -329,7 +329,7 @@ def test_a_policy_that_was_kept_without_the_table_is_sent_again_after_a_restore(
     for file in (kept := network.home_of(coordinator) / "record" / "decisions").glob("*.json"):
         file.unlink()
     restore_stopped(network, coordinator, backup)
-    (policy,) = BookStore(SiteHome(home)).read().log.standing("policy")
+    (policy,) = DecisionStore(SiteHome(home)).read().log.standing("policy")
     eventually(lambda: any(policy.name in file.read_text() for file in kept.glob("*.json")))
 
 
@@ -454,7 +454,7 @@ def test_a_withdrawn_standby_does_not_take_on_the_other_machines_passing_denial(
     (home / "policy.toml").write_text('[columns]\nany = ["*"]\nnever = ["early"]')
     until_policy_is_kept(home)
     with running("site", standby):
-        eventually(lambda: len(BookStore(SiteHome(standby)).read().entries) == 3)
+        eventually(lambda: len(DecisionStore(SiteHome(standby)).read().entries) == 3)
         after_two_repeats(network, standby)
     assert (standby / "policy.toml").read_text() == policy
 

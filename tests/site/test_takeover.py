@@ -4,7 +4,7 @@ import pytest
 
 from fedeffect.site import operator
 from fedeffect.site.decisions.keys import Seal
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.wire import site_api
 from fedeffect.wire.decisions import place_of
 from tests.site.harness import Hospital, until
@@ -37,7 +37,7 @@ async def test_no_study_is_approved_on_a_machine_whose_clone_has_taken_the_lease
             operator.approve(site.home.path, "s")
 
 
-@pytest.mark.parametrize("place", ["log.ReleaseLog._write", "store.BookStore._write"])
+@pytest.mark.parametrize("place", ["log.ReleaseLog._write", "store.DecisionStore._write"])
 async def test_a_bar_that_is_saved_while_the_record_has_no_room_reaches_the_network(tmp_path, place):
     def is_paused():
         return any(each.name.startswith("mistake/") for each in site.script.log.standing("policy"))
@@ -94,7 +94,7 @@ async def test_a_full_disk_alone_leaves_a_standby_free_to_answer(tmp_path):
         assert site.script.log.digest == before
 
 
-async def test_a_machine_resumes_once_its_mistyped_policy_is_rolled_back_with_its_book(tmp_path):
+async def test_a_machine_resumes_once_its_mistyped_policy_is_rolled_back_with_its_local_log(tmp_path):
     async with Hospital(tmp_path) as site:
         site.start()
         await site.script.ask("s", PROFILE)
@@ -111,7 +111,7 @@ async def test_a_machine_resumes_once_its_mistyped_policy_is_rolled_back_with_it
 
 async def test_a_standby_that_has_never_answered_keeps_the_logs_bar_under_a_new_secret(tmp_path):
     async with Hospital(tmp_path) as site:
-        store, loose = BookStore(site.home), site.home.policy_file.read_bytes()
+        store, loose = DecisionStore(site.home), site.home.policy_file.read_bytes()
         site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["ward"]')
         site.script.decisions = dict(store.enter_policy().log.entries)
         site.home.decisions_file.unlink()

@@ -28,7 +28,7 @@ from fedeffect.ledger import LedgerError
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import NodeProcess
 from fedeffect.site.access.policy import PolicyError, open_policy, read_policy, write_policy
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome, SiteSettings
 from fedeffect.study.strict import read_toml
 from fedeffect.support.threads import threads_before_a_fork
@@ -151,7 +151,7 @@ def _configure_site(folder: Path, source: Source, policy: Path | None) -> None:
     if policy:
         home.policy_file.write_bytes(_sealing_by_default(policy))
         if home.decisions_file.exists():
-            BookStore(home).accept_policy()
+            DecisionStore(home).accept_policy()
     elif not home.policy_file.exists():
         write_policy(home.policy_file, open_policy())
     else:

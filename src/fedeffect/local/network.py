@@ -26,7 +26,7 @@ from fedeffect.local.head_start import HeadStart
 from fedeffect.local.layout import LayoutError, lay_out
 from fedeffect.local.ports import Ports
 from fedeffect.local.processes import GRACE_S, Death, NodeProcess, Processes
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from fedeffect.study.spelling import some_of
 from fedeffect.support import importing
@@ -192,7 +192,7 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
     admitted, heard, has_explained = 0, time.monotonic(), False
     with Client(home, patience_s=0) as impatient:
         while True:
-            missing = {name for name in missing if not BookStore(homes[name]).is_silent()}
+            missing = {name for name in missing if not DecisionStore(homes[name]).is_silent()}
             done = len(homes) - len(missing)
             turns = min(len(homes), done + SITES_PER_CORE * cores)
             processes.admit(turns - admitted)

@@ -20,7 +20,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import check_folder
 from fedeffect.site.decisions.policies import NARROWED
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.declarations_file import FILE_NAME
 from fedeffect.site.declaring import column_guesses, loading_guesses, write_draft
 from fedeffect.site.findings import Finding
@@ -42,7 +42,7 @@ def check_table(path: Path) -> list[Finding]:
     """Reads the source afresh into a scratch folder, so it is safe beside a running node."""
     home = SiteHome(path)
     try:
-        source, policy = home.source(), BookStore(home).coming_policy()
+        source, policy = home.source(), DecisionStore(home).coming_policy()
         warnings = [Finding("warning", None, NARROWED)] * (policy != home.policy())
         if home.secret_file.exists():
             home.pin_secret()

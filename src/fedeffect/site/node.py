@@ -21,11 +21,11 @@ from fedeffect.site.access.coordinators import Coordinators
 from fedeffect.site.access.policy import Policy, PolicyError
 from fedeffect.site.copies import drop_copies, sweep_checks
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
-from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.machine import Standing
 from fedeffect.site.decisions.membership import Membership
 from fedeffect.site.decisions.pause import Pause
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.events import Events, cause
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.release.catch_up import LogCatchUp
@@ -82,7 +82,7 @@ def _send_pause(home: SiteHome) -> None:
         async with Dialler(home) as dialler:
             await dialler.call(routes.DECISIONS, body)
 
-    if body := Pause(home, BookStore(home)).owed():
+    if body := Pause(home, DecisionStore(home)).owed():
         with suppress(Unreachable, Rejected):
             asyncio.run(send(body))
 
@@ -94,7 +94,7 @@ def _run_node(home: SiteHome, events: Events, refresh: bool) -> None:
             with open_gate(home) as (gate, database), threadpoolctl.threadpool_limits(1):
                 node, refresh = SiteNode(home, gate, database, events, refresh), False
                 uvloop.run(node.run_until_signalled())
-                if BookStore(home).is_withdrawn():
+                if DecisionStore(home).is_withdrawn():
                     drop_copies(home)
             break
         except* DatabaseDamaged:
@@ -162,7 +162,7 @@ class SiteNode:
         self._must_tidy = asyncio.Event()
         self._last: tuple[object, Envelope] | None = None
         self._disk_full_poll: Envelope | None = None
-        self._paused_for: Book | None = None
+        self._paused_for: LocalLog | None = None
         self._open_studies = dict.fromkeys(self._responder.open_studies())
         self._finished: set[str] = set()
         self._revisable: dict[str, float] = {}

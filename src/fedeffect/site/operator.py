@@ -21,7 +21,7 @@ from fedeffect.site.copies import drop_copies
 from fedeffect.site.database import Database, DatabaseDamaged, set_aside
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.site.decisions.membership import node_name, reconcile
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
 from fedeffect.site.loading.loader import Loader
@@ -91,7 +91,7 @@ def refresh(home: Path, rows: Mapping[str, int] | None = None) -> Manifest:
     site = _site(home)
     if site.data.exists() and site.data.stat().st_uid != os.geteuid():
         raise HomeError(f"Run this as the owner of {site.data}, or the site could not use what is loaded.")
-    decisions = BookStore(site)
+    decisions = DecisionStore(site)
     if decisions.is_withdrawn():
         raise HomeError("This site has withdrawn, so it keeps no copy of its source.")
     loader = Loader(site, decisions.coming_policy)
@@ -184,7 +184,7 @@ def reject(home: Path, study: str) -> bool:
     site = _site(home)
     if not _STUDY_ID.fullmatch(study):
         raise NotFound(f"{study!r} is not the id of a study.")
-    BookStore(site).reject(study)
+    DecisionStore(site).reject(study)
     with _approvals(home) as approvals:
         approvals.decide(study, "rejected")
         approvals.series.release(study)
@@ -210,7 +210,7 @@ def accept_coordinators(home: Path, committee: Committee, names: Collection[str]
 
 def policy_in_force(home: Path) -> Policy:
     """As far as this machine knows the log."""
-    return BookStore(_site(home)).coming_policy()
+    return DecisionStore(_site(home)).coming_policy()
 
 
 def tell_policy(home: Path) -> bool:
@@ -219,7 +219,7 @@ def tell_policy(home: Path) -> bool:
         return False
     with suppress(OSError, sqlite3.OperationalError):  # as on a full disk
         if not _is_running(site):
-            BookStore(site).enter_policy()
+            DecisionStore(site).enter_policy()
         return _is_in_step(site)
     return False
 
@@ -227,14 +227,14 @@ def tell_policy(home: Path) -> bool:
 def accept_policy(home: Path) -> bool:
     """Lifts every restriction that this machine's file lacks. Returns whether the network has been told."""
     site = _site(home)
-    return _decide_in_step(site, BookStore(site).accept_policy)
+    return _decide_in_step(site, DecisionStore(site).accept_policy)
 
 
 def resume(home: Path) -> bool:
     """Stops waiting for another machine's policy to be mended. Returns whether the network has been told."""
     site = _site(home)
     site.policy()  # a mistake here must be mended instead
-    return _decide_in_step(site, BookStore(site).end_mistakes)
+    return _decide_in_step(site, DecisionStore(site).end_mistakes)
 
 
 def withdraw(home: Path) -> bool:
@@ -244,7 +244,7 @@ def withdraw(home: Path) -> bool:
     `Unreachable` if no node is running and no coordinator answers; the site is withdrawn all the same.
     """
     site = _site(home)
-    store = BookStore(site)
+    store = DecisionStore(site)
     site.copies_gone_file.unlink(missing_ok=True)
     try:
         store.withdraw()
@@ -279,8 +279,8 @@ def withdraw(home: Path) -> bool:
 def rejoin(home: Path) -> bool:
     """Ends every withdrawal, removal and doubt that stands. Returns whether the network has been told."""
     site = _site(home)
-    BookStore(site).enter_policy()  # an edit that no node has seen must bind whichever machine answers
-    return _decide_in_step(site, BookStore(site).rejoin)
+    DecisionStore(site).enter_policy()  # an edit that no node has seen must bind whichever machine answers
+    return _decide_in_step(site, DecisionStore(site).rejoin)
 
 
 def _decide_in_step(site: SiteHome, decide: Callable[[], None]) -> bool:
@@ -307,8 +307,12 @@ def _is_running(site: SiteHome) -> bool:
 
 
 def _another_answers(site: SiteHome) -> bool:
-    book = BookStore(site).read()
-    return book.stands_by if _is_running(site) else book.answering not in ("", place_of(node_name(site)))
+    local_log = DecisionStore(site).read()
+    return (
+        local_log.stands_by
+        if _is_running(site)
+        else local_log.answering not in ("", place_of(node_name(site)))
+    )
 
 
 def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lambda: None) -> bool:
@@ -323,7 +327,7 @@ def _exchange(site: SiteHome, patience_s: float, first: Callable[[], None] = lam
             return await dialler.call(envelope.route, envelope.body)
 
         async with Dialler(site) as dialler:
-            await reconcile(BookStore(site), Machine("", place_of(node_name(site))), send)
+            await reconcile(DecisionStore(site), Machine("", place_of(node_name(site))), send)
 
     give_up_at, has_asked = time.monotonic() + patience_s, False
     while time.monotonic() < give_up_at:
@@ -356,7 +360,7 @@ def _site(path: Path) -> SiteHome:
 @contextmanager
 def _approvals(path: Path) -> Iterator[Approvals]:
     with _database(path) as database:
-        yield Approvals(database, BookStore(SiteHome(path)).rejected)
+        yield Approvals(database, DecisionStore(SiteHome(path)).rejected)
 
 
 @contextmanager

@@ -25,7 +25,7 @@ from fedeffect.site.access.policy import (
     read_policy,
     write_policy,
 )
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome, SiteSettings
 from fedeffect.wire.committee import Committee
 from fedeffect.wire.decisions import Exchanged
@@ -151,7 +151,7 @@ def test_each_seating_gets_other_seeds_whatever_the_policy_says(deployed):
 def test_a_standby_keeps_to_what_its_first_machine_accepted(deployed, tmp_path):
     standby = SiteHome(shutil.copytree(deployed.home.path, tmp_path / "standby"))
     assert deployed.objection(deployed.committee("abc")) is None
-    BookStore(standby).learn(Exchanged(entries=BookStore(deployed.home).read().entries))
+    DecisionStore(standby).learn(Exchanged(entries=DecisionStore(deployed.home).read().entries))
     shutil.copy(deployed.folder / "authority" / "network.toml", standby.path)
     assert Coordinators(standby).objection(deployed.committee("bca"))
     assert Coordinators(standby).objection(deployed.committee("abcd"))
@@ -160,10 +160,10 @@ def test_a_standby_keeps_to_what_its_first_machine_accepted(deployed, tmp_path):
 
 def test_a_coordinator_cannot_accept_for_a_hospital(deployed):
     assert deployed.objection(deployed.committee("abc")) is None
-    (accepted,) = BookStore(deployed.home).read().entries
+    (accepted,) = DecisionStore(deployed.home).read().entries
     content = msgspec.json.encode(Seating.of(deployed.committee("abd")))
     forged = replace(accepted, name="seating/forged", ends=(accepted.name,), content=content)
-    BookStore(deployed.home).learn(Exchanged(entries=(forged,)))
+    DecisionStore(deployed.home).learn(Exchanged(entries=(forged,)))
     assert deployed.objection(deployed.committee("abd"))
     assert deployed.objection(deployed.committee("abc")) is None
 
@@ -198,10 +198,10 @@ def test_coordinators_that_were_added_since_the_grant_wait_for_the_hospital(depl
     assert "have changed" in Coordinators(home).objection(deployed.committee("abc"))
     Coordinators(home).note_grant()
 
-    for name, entries in (("standby", BookStore(home).read().entries), ("newcomer", ())):
+    for name, entries in (("standby", DecisionStore(home).read().entries), ("newcomer", ())):
         later = SiteHome(authority.enrol(tmp_path / name, site).path)
         later.configure(Source(path="t.csv"), open_policy())
-        BookStore(later).learn(Exchanged(entries=entries))
+        DecisionStore(later).learn(Exchanged(entries=entries))
         assert bool(Coordinators(later).objection(deployed.committee("abc"))) == (name == "standby")
 
 
@@ -209,15 +209,15 @@ def test_a_damaged_acceptance_is_not_taken_for_none(deployed):
     assert deployed.objection(deployed.committee("abc")) is None
     before, mark, after = deployed.home.decisions_file.read_text().partition('"signature": "M')
     deployed.home.decisions_file.write_text(before + mark.replace("M", "L") + after)
-    assert BookStore(deployed.home).is_silent()
+    assert DecisionStore(deployed.home).is_silent()
 
 
 def test_what_a_hospital_had_ended_or_accepted_outlasts_a_change_of_authority(deployed, tmp_path):
     assert deployed.objection(deployed.committee("abc")) is None
-    (store := BookStore(deployed.home)).withdraw()
+    (store := DecisionStore(deployed.home)).withdraw()
     store.rejoin()
     accepted, new = store.seatings(), Authority.create(tmp_path / "new", deployed.home.network())
     new.enrol(deployed.home.path, Identity("site", "site"))
-    standby = BookStore(SiteHome(new.enrol(tmp_path / "standby", Identity("site", "site")).path))
+    standby = DecisionStore(SiteHome(new.enrol(tmp_path / "standby", Identity("site", "site")).path))
     standby.learn(Exchanged(entries=store.carry_over().entries))
     assert not standby.is_withdrawn() and standby.seatings() == store.seatings() == accepted

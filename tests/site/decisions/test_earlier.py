@@ -14,7 +14,7 @@ from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
 from fedeffect.site.access.policy import write_policy
 from fedeffect.site.decisions.keys import Seal
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire.decisions import Exchanged
 from tests.simulation.decision_scenario import denied_by, policy_denying
@@ -70,7 +70,7 @@ LEFT, BACK = {"withdrawn": True, "left_at": 7}, {"rejoin": "r", "left_at": 7}
 def test_a_site_is_out_after_the_upgrade_just_if_it_was_before(home, files, ledger, is_out):
     for name, text in files.items():
         (home.path / name).write_text(text)
-    (store := BookStore(home)).learn(from_ledger(*ledger))
+    (store := DecisionStore(home)).learn(from_ledger(*ledger))
     assert store.is_withdrawn() == is_out
     assert not any((home.path / name).exists() for name in files)
     store.rejoin()
@@ -93,18 +93,18 @@ def test_the_later_of_the_disks_policy_and_the_ledgers_holds(home, on_disk, deni
     if on_disk:
         seen = {"sealed": sealed(home, on_disk), "own": policy_denying(())}
         (home.path / "policy.seen").write_bytes(msgspec.msgpack.encode(seen))
-    (store := BookStore(home)).enter_policy()
+    (store := DecisionStore(home)).enter_policy()
     store.learn(from_ledger({"policies": [sealed(home, 2, "ward")]}))
     assert denied_by(store.policy()) == denied
 
 
 def test_a_damaged_log_keeps_the_site_silent_until_a_person_confirms(home):
-    (store := BookStore(home)).withdraw()
+    (store := DecisionStore(home)).withdraw()
     home.decisions_file.write_bytes(home.decisions_file.read_bytes()[:50])
     store.enter_policy()
-    assert BookStore(home).is_silent()
+    assert DecisionStore(home).is_silent()
     store.rejoin()
-    assert not BookStore(home).is_silent()
+    assert not DecisionStore(home).is_silent()
 
 
 def test_a_home_that_missed_a_rejoining_does_not_bring_the_withdrawal_back():

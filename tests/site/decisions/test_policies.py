@@ -20,12 +20,12 @@ from fedeffect.site.access.policy import (
     PolicyError,
     Release,
 )
-from fedeffect.site.decisions.book import Book
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.local_log import LocalLog
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire.decisions import Exchanged
 from tests.simulation.decision_scenario import denied_by
-from tests.site.decisions.test_book import POLICIES, entered
+from tests.site.decisions.test_local_log import POLICIES, entered
 
 TYPO = '[columns]\nany = ["*"]\nnever = "hiv"\n'
 
@@ -38,7 +38,7 @@ class Machine:
     def __init__(self, authority, path):
         self.home = SiteHome(authority.enrol(path, Identity("site", "county")).path)
         self.home.secret_file.write_bytes(b"the secret of both machines")
-        self.store, self.file = BookStore(self.home), self.home.policy_file
+        self.store, self.file = DecisionStore(self.home), self.home.policy_file
 
     def saves(self, text, hours_ahead=0):
         self.file.write_text(text)
@@ -306,8 +306,10 @@ def test_a_file_that_is_put_back_during_an_upgrade_lifts_no_bar(machines, hours_
     main, _ = machines
     main.saves(barring())
     main.saves(barring("hiv"))
-    book = json.loads(main.home.decisions_file.read_text())
-    main.home.decisions_file.write_text(json.dumps({k: book[k] for k in ("entries", "policy", "applied")}))
+    local_log = json.loads(main.home.decisions_file.read_text())
+    main.home.decisions_file.write_text(
+        json.dumps({k: local_log[k] for k in ("entries", "policy", "applied")})
+    )
     main.saves(barring(), hours_ahead)
     assert main.answers_after() == {"hiv"}
 
@@ -328,7 +330,7 @@ def any_policy(draw):
 def test_no_earlier_file_lifts_any_restriction_of_the_last():
     draw = random.Random(0)
     for _ in range(200):
-        book, files = Book(), [any_policy(draw) for _ in range(3)]
+        local_log, files = LocalLog(), [any_policy(draw) for _ in range(3)]
         for file in [*files, old := draw.choice([*files, any_policy(draw)])]:
-            book = entered(book, file)
-        assert POLICIES.in_force(book, old).is_within(files[-1])
+            local_log = entered(local_log, file)
+        assert POLICIES.in_force(local_log, old).is_within(files[-1])

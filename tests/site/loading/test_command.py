@@ -12,7 +12,7 @@ import pytest
 
 from fedeffect.data.sources.source import NotRefreshed, Source
 from fedeffect.site import operator
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from tests.end_to_end.network import COMMAND, fedeffect
 from tests.site.harness import Hospital, patients, until
 from tests.site.loading.homes import Site
@@ -150,7 +150,7 @@ async def test_a_stopped_site_keeps_only_the_copies_that_studies_need(site, tmp_
 
 async def test_a_site_that_has_withdrawn_copies_nothing(site):
     await site.script.ask("begun", PROFILE)
-    BookStore(site.home).withdraw()
+    DecisionStore(site.home).withdraw()
     await until(site.home.copies_gone_file.exists)
     assert "has withdrawn" in fedeffect("site", "refresh", "--home", site.home.path, expect=2).stderr
     assert not [*site.home.data.glob("snapshots/*")]

@@ -13,7 +13,7 @@ import msgspec
 from fedeffect.identity import pki
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import read_certificate
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire import routes
 from fedeffect.wire.committee import Committee, EnvelopeKey
@@ -35,7 +35,7 @@ class Seating(msgspec.Struct, frozen=True):
 class Coordinators:
     def __init__(self, home: SiteHome) -> None:
         self._home = home
-        self._decisions = BookStore(home)
+        self._decisions = DecisionStore(home)
 
     def accepted(self) -> Seating | None:
         """The latest, if machines that were out of touch have accepted different ones."""

@@ -1,1 +1,1 @@
-"""A hospital's log of decisions on one machine: `book` and `machine` are the rules, and do no I/O."""
+"""A hospital's log of decisions on one machine: `local_log` and `machine` are the rules, and do no I/O."""

@@ -1,4 +1,4 @@
-"""Whether a running node may answer for its hospital. Books, replies and the time go in; nothing is done.
+"""Whether a running node may answer for its hospital. It is given the log, replies and the time. No I/O.
 
 Only an exchange gives the lease. A poll, a failure or a silence can only take it away.
 """
@@ -6,7 +6,7 @@ Only an exchange gives the lease. A poll, a failure or a silence can only take i
 import math
 from typing import Literal
 
-from fedeffect.site.decisions.book import Book
+from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.watch import Watch
 from fedeffect.wire.decisions import Exchange, Exchanged, Lease, Size, Tally, names, place_of
 from fedeffect.wire.site_api import Work
@@ -40,45 +40,45 @@ class Machine:
         self._witnessed: set[str] = set()
         """The removals that came while it was in contact. Any other took the site for gone, and may end."""
 
-    def standing(self, book: Book, now: float) -> Standing:
-        if book.is_withdrawn:
+    def standing(self, local_log: LocalLog, now: float) -> Standing:
+        if local_log.is_withdrawn:
             return "withdrawn"
-        if book.log.standing("doubt"):
+        if local_log.log.standing("doubt"):
             return "unconfirmed"
-        if self._witnessed.intersection(names(book.log.standing("removal"))):
+        if self._witnessed.intersection(names(local_log.log.standing("removal"))):
             return "removed"
-        if self.lease is None or self.is_behind(book, now):
+        if self.lease is None or self.is_behind(local_log, now):
             return "behind"
         return "answering" if self.lease.node == self.node else "standby"
 
-    def is_behind(self, book: Book, now: float) -> bool:
-        return self.lease is None or self.lease.log != book.log.digest or now > self._heard_at + BREAK_S
+    def is_behind(self, local_log: LocalLog, now: float) -> bool:
+        return self.lease is None or self.lease.log != local_log.log.digest or now > self._heard_at + BREAK_S
 
-    def request(self, book: Book) -> Exchange:
+    def request(self, local_log: LocalLog) -> Exchange:
         self._owes_watch = False
         return Exchange(
-            holds=tuple(book.log.entries),
-            entries=book.log.page_without(self._network_holds),
-            node="" if book.is_withdrawn else self.node,
+            holds=tuple(local_log.log.entries),
+            entries=local_log.log.page_without(self._network_holds),
+            node="" if local_log.is_withdrawn else self.node,
             starting=self._is_starting,
             place=self._place,
             tally=self._tally,
             watched=tuple(name for name, is_watched in self._starts.items() if is_watched),
             has_run_on=self._has_run_on,
             running_since=self._first_era if self._has_run_on else "",
-            registered=None if book.is_withdrawn else self.registered,
+            registered=None if local_log.is_withdrawn else self.registered,
         )
 
-    def exchanged(self, book: Book, reply: Exchanged, asked_at: float, now: float) -> None:
-        """`book` has taken in the reply's entries."""
+    def exchanged(self, local_log: LocalLog, reply: Exchanged, asked_at: float, now: float) -> None:
+        """`local_log` has taken in the reply's entries."""
         self._hear(now)
         if not self._was_away:
             self._witnessed.update(entry.name for entry in reply.entries if entry.kind == "removal")
         self._network_holds = frozenset(reply.holds)
-        self._is_starting &= book.is_withdrawn
+        self._is_starting &= local_log.is_withdrawn
         self._witness(reply.tally)
         self._keep_watch(reply, now)
-        if reply.lease.log == book.log.digest and now <= asked_at + BREAK_S and not self._owes_watch:
+        if reply.lease.log == local_log.log.digest and now <= asked_at + BREAK_S and not self._owes_watch:
             if self._was_away or (reply.era, reply.lease.turn) != self._turn:
                 self.terms += 1
             self.lease = reply.lease

@@ -11,8 +11,8 @@ import msgspec
 
 from fedeffect.identity.home import write_file
 from fedeffect.site.access.policy import Policy
-from fedeffect.site.decisions.book import Book
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.local_log import LocalLog
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.home import SiteHome
 from fedeffect.wire.decisions import Exchange
 
@@ -28,18 +28,18 @@ class _Kept(msgspec.Struct, frozen=True):
 
 
 class Pause:
-    def __init__(self, home: SiteHome, store: BookStore) -> None:
+    def __init__(self, home: SiteHome, store: DecisionStore) -> None:
         self._file, self._store = home.pause_file, store
         self._kept: _Kept | None = None
         with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
             kept = msgspec.json.decode(self._file.read_bytes(), type=_Kept)
             self._kept = kept if kept.place == store.place() else None
 
-    def was_sent(self, book: Book) -> bool:
-        return self._kept is not None and self._kept.entry in book.log.entries
+    def was_sent(self, local_log: LocalLog) -> bool:
+        return self._kept is not None and self._kept.entry in local_log.log.entries
 
-    def prepare(self, agreed: Book, log: Callable[[Exchange], bytes]) -> None:
-        """`agreed` is a book that the network has whole. `log` enters a message in the release log."""
+    def prepare(self, agreed: LocalLog, log: Callable[[Exchange], bytes]) -> None:
+        """`agreed` is a local log that the network has whole. `log` enters a message in the release log."""
         if not agreed.in_force:
             return
         kept, policy = self._kept, msgspec.msgpack.decode(agreed.in_force[1], type=Policy)

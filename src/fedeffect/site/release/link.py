@@ -11,7 +11,7 @@ from fedeffect.exact.message import sha256
 from fedeffect.identity.addresses import HomeError
 from fedeffect.site.database import Database
 from fedeffect.site.decisions.membership import Membership
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.events import Events
 from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate
@@ -51,7 +51,7 @@ def open_gate(home: SiteHome, *, briefly: bool = False) -> Iterator[tuple[Gate, 
             fcntl.flock(queue, fcntl.LOCK_UN)
         log = stack.enter_context(closing(ReleaseLog(home.log_file)))
         database = stack.enter_context(closing(Database(home.database_file)))
-        yield Gate(identity.name, log, database, BookStore(home).rejected), database
+        yield Gate(identity.name, log, database, DecisionStore(home).rejected), database
 
 
 class Recalled(Exception):

@@ -37,7 +37,7 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.access.verdict import Verdict
 from fedeffect.site.copies import budget_folder, cohorts_folder, drop_copies
 from fedeffect.site.database import Database
-from fedeffect.site.decisions.store import BookStore
+from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.declaring import declarations_of, loading_guesses
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
@@ -142,7 +142,7 @@ class Responder:
         self._names: tuple[str, ...] = ()  # of the columns that were last offered
         self._studied: str | None = None  # the version on which a study last began
         self._pins = Pins(database, self.loader, home.pins_folder)
-        self.approvals = Approvals(database, BookStore(home).rejected)
+        self.approvals = Approvals(database, DecisionStore(home).rejected)
         self._outbox, self._budget = Outbox(database), Budget(database, budget_folder(home))
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
         self.cores = Offloader(events)
