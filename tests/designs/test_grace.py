@@ -200,3 +200,25 @@ def test_a_patient_moves_the_sums_as_one_however_many_her_days_and_arms(tmp_path
         after = sums(compiled(str(place)))
         moves, before = np.concatenate(after) - np.concatenate(before), after
         assert np.abs(moves).max() <= FURTHEST
+
+
+def test_the_hazard_ratio_does_not_depend_on_who_is_lost(tmp_path):
+    """The strategies barely differ in the first days, which a Cox model of those who remain would favour."""
+    found = []
+    for loss in (1e-4, 0.05):
+        care = grace.Care(sizes=(12_000,), ratio=0.3, daily_loss=loss)
+        world = grace.world(WORLDS["grace"], care)._replace(study=grace.study(care) | {"subgroups": {}})
+        estimate, _ = estimated(world, 0, tmp_path / str(loss))
+        found.append(math.log(estimate.estimands.hazard_ratio.estimate))
+    assert found[1] == pytest.approx(found[0], abs=0.15)
+
+
+def test_the_interval_allows_for_each_order_of_a_days_starts_and_events(tmp_path):
+    """Half as many events on the day of a start may mean that the drug acts at once, or that it came late."""
+    care = grace.CARE["grace-mixed"]._replace(sizes=(30_000,))
+    estimate, rows = estimated(grace.world(WORLDS["grace"], care), 0, tmp_path)
+    pooled, error = grace.difference(rows, *grace.cloned(rows, care), rows.event)
+    effect = estimate.effect
+    assert effect.high > pooled + error and effect.high - effect.estimate > 1.3 * (
+        effect.estimate - effect.low
+    )

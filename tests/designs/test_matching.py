@@ -133,6 +133,16 @@ def test_without_noise_strata_are_weighted_as_the_estimand_says(estimand, monkey
     assert estimate.effect.estimate == pytest.approx(np.average(means[1] - means[0], weights=tilt), abs=0.003)
 
 
+def test_the_imbalance_that_strata_leave_moves_the_interval_and_does_not_widen_it():
+    tables, rows = hospitals(matching.SIZES)
+    effect = run_study(parse_study(matching.study("stay", strata=5)), tables).estimate.effect
+    _, pooled, error = matching.stays(rows.assign(site=rows.index.to_series().eq(0).cumsum()), strata=5)[
+        "effect"
+    ]
+    assert effect.high - effect.low < 1.15 * 3.92 * error
+    assert (effect.low + effect.high) / 2 < effect.estimate - error / 2 < pooled + error
+
+
 def test_the_interval_allows_for_what_two_strata_leave():
     tables, rows = hospitals((8000, 6000))
     effect = run_study(parse_study(matching.study("stay", strata=2)), tables).estimate.effect

@@ -35,7 +35,7 @@ def combine(
     summaries = {site: summaries[site] for site in summaries if site not in closed}
     opened = [total for total in totals if total.sums]
     estimate = from_totals.combine(request, summaries, opened, [*non_contributors, *set_aside])
-    if question.is_omop:
+    if question.intake.has_provenance:
         sources, cautions = omop.describe(question, summaries)
         unadjusted = [] if estimate.history else [omop.adjustment_warning(question)]
         cautions = [*unadjusted, *estimate.warnings, *cautions]

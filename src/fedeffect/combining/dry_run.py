@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
-from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedeffect.combining.estimate import omop
 from fedeffect.combining.estimate.types import Totals
@@ -35,7 +35,6 @@ def count(
     *dropped, unknown = shown(lost.values, lost.variances, lost.min_cell).tolist()
     attrition = steps(rows, [*dropped, min(unknown, rows)])
     by_criteria = shown(excluded.values, excluded.variances, excluded.min_cell)
-    warnings = omop.describe(question, summaries)[1] if question.is_omop else []
     by_site = {site: summaries[site].arrays["rows"].tolist() for site in sorted(summaries)}
     for arm, in_arm in enumerate((control, treated) if further.sites else ()):
         stated = {site: by_site[site][arm] for site in sorted(further.sites)}
@@ -44,7 +43,7 @@ def count(
     figures = {site: _of_site(summaries[site], *arms) for site, arms in by_site.items()}
     for site in figures.keys() - further.sites:
         figures[site] |= {"status": "not_estimable", "reason": UNOPENED}
-    return figures, Totals(
+    counted = Totals(
         outcome_type=question.outcome_type,
         rows=rows,
         treated=treated,
@@ -54,9 +53,11 @@ def count(
         ),
         attrition=attrition,
         criteria=by_criterion(question, attrition, by_criteria, float(lost.variances[0]), lost.min_cell),
-        warnings=tuple(warnings) if question.is_omop else UNSET,
-        concept_sets=omop.account(question, summaries) if question.is_omop else UNSET,
     )
+    if question.intake.has_provenance:
+        warnings = tuple(omop.describe(question, summaries)[1])
+        counted = replace(counted, warnings=warnings, concept_sets=omop.account(question, summaries))
+    return figures, counted
 
 
 def _of_site(summary: Message, control: int, treated: int) -> dict[str, Any]:

@@ -36,6 +36,8 @@ WEIGHTS = {
 class Words:
     fields: ClassVar[tuple[Field, ...]] = ()
     """Its part of the console's form."""
+    censors: ClassVar[bool] = False
+    """Whether a patient leaves an arm when she departs from its strategy."""
 
     def __init__(self, study: Study) -> None:
         self.study = study

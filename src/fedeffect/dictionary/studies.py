@@ -14,13 +14,13 @@ _AT_BASELINE = ("covariate", "modifier", "cohort", "subgroup")
 
 def entries_for(question: Question, dictionary: Dictionary) -> Dictionary:
     """The part of the dictionary that a study keeps. A design defines its own columns, so it keeps none."""
-    if question.is_omop:
+    if not question.intake.is_mapped:
         return NOTHING_DECLARED
     return dictionary.about(column for _, column in uses(question))
 
 
 def check_study(question: Question, catalog: Catalog, dictionary: Dictionary) -> None:
-    if question.is_omop:  # parsing has checked its columns
+    if not question.intake.is_mapped:  # parsing has checked its columns
         return
     declared = {
         column: _as_declared(catalog[column], entry)

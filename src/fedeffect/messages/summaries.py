@@ -110,7 +110,7 @@ def check_summary(request: Message, site: str, summary: Message) -> None:
     if sums := sealed_layout(request):
         sealed.check(sums, summary)
     step = header_of(request).step
-    if step in ("profile", "score") and header_of(request).question.is_omop:
+    if step in ("profile", "score") and header_of(request).question.intake.has_provenance:
         provenance.check(summary)
     if step == "profile":
         profile_summary.check(summary)

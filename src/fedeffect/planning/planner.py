@@ -30,29 +30,33 @@ from fedeffect.study.roles import profile_sources
 class _Standing(msgspec.Struct, frozen=True):
     """The first step's memo: what the standing profiles give. It is renewed once the round has closed."""
 
-    conventions: tuple[Convention, ...]
-    columns: AgreedColumns | None
-    unheard: tuple[Unheard, ...]
-    conversions: tuple[Conversion, ...]
+    conventions: tuple[Convention, ...] = ()
+    columns: AgreedColumns | None = None
+    unheard: tuple[Unheard, ...] = ()
+    conversions: tuple[Conversion, ...] = ()
     source_columns: tuple[SourceColumn, ...] = ()
     dated: tuple[int, ...] = ()
     outcome_in_tables: Number | None = None
     concept_names: tuple[ConceptName, ...] = ()
     people: dict[str, int] = {}
-    """Of each OMOP site that was heard, if any was not."""
+    """Of each site that was heard, if any was not and tables are made for the study."""
 
 
 def first_step(question: Question, registered: RegisteredSites | None = None, dry_run: bool = False) -> Step:
     """The Profile round. Raises StudyError if the sites' codings conflict."""
     registered = registered or RegisteredSites()
     chosen = registered.chosen_by(question)
-    if question.is_omop:  # its table is compiled for it, so no site has registered a word about it
-        chosen = RegisteredSites(
-            {name: RegisteredSite(site.rows, None, _nothing, _nothing) for name, site in chosen.sites.items()}
+    if question.intake.is_mapped:
+        standing = _Standing(agree_conventions(question, chosen.declaring(registered.dictionary)))
+    else:
+        sizes = {name: site.rows for name, site in chosen.sites.items()}
+        heard = sorted(sizes.keys() - registered.unheard) if registered.unheard & sizes.keys() else ()
+        standing = _Standing(
+            concept_names=chosen.concept_names(), people={name: sizes[name] for name in heard}
         )
-    conventions = (
-        () if question.is_omop else agree_conventions(question, chosen.declaring(registered.dictionary))
-    )
+        chosen = RegisteredSites(
+            {name: RegisteredSite(sizes[name], None, _nothing, _nothing) for name in sizes}
+        )
     dictionary = for_requests(registered.dictionary, question, chosen.sites)
     dated = dated_covariates(question, chosen)
     chosen = as_read(chosen, registered.dictionary)
@@ -62,18 +66,15 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     unheard = tuple(Unheard.of(question, name, site, bool(columns)) for name, site in silent)
     converted = tuple(conversions(question, chosen)) if unheard and not columns else ()
     sources = map(chosen.source, profile_sources(question))
-    standing = _Standing(conventions, columns, unheard, converted, tuple(filter(None, sources)))
-    standing = replace(standing, dated=dated)
-    if question.is_omop:
-        standing = replace(standing, concept_names=registered.chosen_by(question).concept_names())
-        if unheard:
-            heard = chosen.sites.keys() - registered.unheard
-            standing = replace(standing, people={name: chosen.sites[name].rows for name in sorted(heard)})
+    standing = replace(standing, columns=columns, unheard=unheard, conversions=converted)
+    standing = replace(standing, source_columns=tuple(filter(None, sources)), dated=dated)
     if question.outcome_type == "continuous" and (whole := chosen.agreed(question.outcome, measured=True)):
         assert isinstance(whole.column, Number)
         standing = replace(standing, outcome_in_tables=whole.column)
     counts_only = dry_run or standing.columns is not None
-    header = Header("profile", question, conventions, dictionary, counts_only=counts_only, dry_run=dry_run)
+    header = Header(
+        "profile", question, standing.conventions, dictionary, counts_only=counts_only, dry_run=dry_run
+    )
     if question.intake.is_mapped and not counts_only:
         header = replace(header, room=chosen.room(question))
     return Step("profile", header.request(), memo=Message(msgspec.to_builtins(standing)))
@@ -96,7 +97,7 @@ def next_step(step: Step, summaries: Mapping[str, Message]) -> Step:
     # A site that has not answered is taken to have as large a share of its table in the cohort as the others.
     outside = sum(max(int(summaries[site].arrays["attrition"][0]), 0) for site in sizes)
     in_tables = rows + outside
-    if header.question.is_omop:  # whose attrition begins with those who have a day 0
+    if not header.question.intake.is_mapped:  # its attrition begins with a part of those who are registered
         in_tables = max(sum(standing.people.get(site, 0) for site in sizes), rows)
     unheard = sum(site.rows for site in standing.unheard) * rows / in_tables
     return pooled.begin(header, sizes, unheard, (treated + 1) / (rows + 2), standing.concept_names)
@@ -111,7 +112,7 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         if conversion.site in read:
             read[conversion.site] = conversion.of_profile(read[conversion.site])
     unheard = [(site.rows, site.described) for site in standing.unheard]
-    if question.is_omop:
+    if question.intake.has_provenance:
         header = replace(header, usual_outcomes=usual_outcomes(question, summaries.values()))
         header = replace(header, homes=homes_of_sets(question, summaries.values()))
         header = replace(header, local_names=usual_names(question, summaries.values()))

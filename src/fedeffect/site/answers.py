@@ -29,7 +29,7 @@ from fedeffect.study.table import Table
 def vetted(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Table:
     """The table as the study reads it. Raises NotEstimable, so it comes before any use of a kept answer."""
     header = header_of(request)
-    if header.question.is_omop:
+    if not header.question.intake.is_mapped:
         recorded = unrecorded_outcomes.as_recorded(header, cast(CohortTable, table), limits)
         return WithBlanks(recorded, header.question)
     return _vetted_flat(header, site, table, limits, workspace, frozenset())
@@ -68,7 +68,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
     if header.sections:
         sections = asked_of(request, site).items()
         return Draft.of_sections({at: answer(its, site, table, limits, workspace) for at, its in sections})
-    if not header.question.is_omop or header.step not in ("profile", "score"):
+    if not header.question.intake.has_provenance or header.step not in ("profile", "score"):
         return _answer(request, site, table, limits, workspace)
     compiled = cast(CohortTable, table)
     is_described = header.step == "profile" and not header.counts_only
@@ -83,7 +83,7 @@ def answer(request: Message, site: str, table: Table, limits: Limits, workspace:
 
 def _answer(request: Message, site: str, table: Table, limits: Limits, workspace: Workspace) -> Draft:
     compiled = None
-    if header_of(request).question.is_omop:
+    if header_of(request).question.intake.has_history:
         compiled = unrecorded_outcomes.as_recorded(header_of(request), cast(CohortTable, table), limits)
     table = vetted(request, site, table, limits, workspace)
     if header_of(request).step in SHARED_STEPS:

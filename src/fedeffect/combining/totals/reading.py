@@ -76,7 +76,7 @@ class Reading:
             bias = self._bias_in(measure, f"evidence {measure.name}") + self._unlearned_bias(measure)
         else:
             scaling = self.encoding.outcome
-            has_own = measure.is_restated or measure.whom.has_bridges
+            has_own = measure.is_restated or measure.whom.has_findings
             bias = self._bias_in(measure, f"evidence {measure.name}") if has_own else whole.bias
             bias += self.by_other_subgroups(measure)
         doubt = 0.0 if measure.outcome else (measure.plan.doubt or 0.0) * max(float(arms.values[0]), 0.0)

@@ -41,8 +41,8 @@ def _sentences(study: Study) -> Iterator[tuple[str, str]]:
     yield "Assignment", f"Treatment is taken to be as if randomised, given {covariates}{history}."
     yield from words_of(study).protocol()
     design = study.new_users or study.entry or study.follow_up
-    is_censored = any(getattr(design, rule, None) for rule in ("on_treatment", "censor_at", "grace_days"))
-    kind = "per-protocol" if is_censored else "intention-to-treat"
+    is_censored = any(getattr(design, rule, None) for rule in ("on_treatment", "censor_at"))
+    kind = "per-protocol" if is_censored or words_of(study).censors else "intention-to-treat"
     whom = f"{words_of(study).population()} ({study.whom.upper().replace('OVERLAP', 'ATO')})"
     yield "Causal contrast", f"The observational analogue of the {kind} effect, {whom}."
     if study.trim:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, ClassVar
 
 from fedeffect.designs.section import Section
+from fedeffect.study.omop.columns import measured
 
 if TYPE_CHECKING:
     from fedeffect.study.model import Study
@@ -28,6 +29,17 @@ class Grace(Section, frozen=True, kw_only=True):
         return False  # they follow from several chances, so its Census counts the weights themselves
 
     def faults(self, study: "Study") -> Iterator[str]:
+        from fedeffect.study.omop.design import design_of  # these two import the study, which imports this
+        from fedeffect.study.roles import uses
+
+        if self.days >= (design := design_of(study)).horizon and not design.from_discharge:
+            yield "`grace_days` must be before the horizon."
+        for role, column in uses(study):
+            if measured(column) and role in ("cohort", "subgroup"):
+                yield (
+                    f"{column!r} changes during a grace period, so it cannot be used in the role {role!r}. "
+                    "Use one of [lookbacks]."
+                )
         given = {
             "estimand": study.whom != "ate",
             "trim": study.trim,

@@ -12,6 +12,8 @@ _CLONING = (
 
 
 class Words(words.Words):
+    censors = True
+
     def weights(self) -> str:
         return "Weights are inverse probabilities of keeping to a strategy through the grace period"
 

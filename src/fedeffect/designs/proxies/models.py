@@ -72,11 +72,11 @@ class Models(models.Models):
         assert question.proxies
         first = len(question.proxies.treatment)
         self.all: list[Measure] = []
-        for index, column in enumerate(encoding.proxies):
-            room = _MOST_A_SIDE // (first if index < first else len(encoding.proxies) - first)
+        for index, column in enumerate(encoding.for_design):
+            room = _MOST_A_SIDE // (first if index < first else len(encoding.for_design) - first)
             levels = [None] if isinstance(column, Number) else range(1, max(len(column.levels), 2))[:room]
             self.all += [Measure(index, column, level, index >= first) for level in levels]
-        self._blanks = [index for index, column in enumerate(encoding.proxies) if column.blanks]
+        self._blanks = [index for index, column in enumerate(encoding.for_design) if column.blanks]
         # Each measure's mean in each arm; then, for each proxy with blanks, its chance of a value.
         means = [Model(m.model, "identity" if m.level is None else "logistic", by_arm=True) for m in self.all]
         self.models = means + [Model(_recorded_model(at), "logistic", by_arm=True) for at in self._blanks]

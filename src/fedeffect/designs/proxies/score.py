@@ -42,7 +42,7 @@ class Score(score.Score):
         for each in bridged_subgroups(request):
             if lacks[each.subgroup]:
                 continue
-            if each.whom.has_bridges:
+            if each.whom.has_findings:
                 try:
                     found[each.subgroup] = SiteBridges.fit(each.request, *self.fitting(each.request), each)
                 except NotEstimable:

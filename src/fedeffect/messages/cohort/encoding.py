@@ -9,7 +9,7 @@ from bisect import bisect_left
 from typing import Literal
 
 import numpy as np
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType, field
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact import lines
@@ -204,7 +204,8 @@ class Outcome(Struct, frozen=True):
 class Encoding(Struct, frozen=True, omit_defaults=True):
     columns: tuple[Number | Category, ...]
     outcome: Outcome
-    proxies: tuple[Number | Category, ...] = ()
+    for_design: tuple[Number | Category, ...] = field(default=(), name="proxies")
+    """The columns that the design reads for itself."""
     plain: tuple[int, ...] = ()
     """Skewed covariates that the models also see on their own scale, on which their effect may be linear."""
     crowded: tuple[int, ...] = ()
@@ -225,7 +226,7 @@ class Encoding(Struct, frozen=True, omit_defaults=True):
 
     @property
     def described(self) -> tuple[Number | Category, ...]:
-        return self.columns + self.proxies
+        return self.columns + self.for_design
 
     def has_tail(self, index: int) -> bool:
         return index in self.plain[len(self.plain) - self.tails :]

@@ -80,7 +80,7 @@ class UsualOutcome(Struct, frozen=True):
 
 def shapes(question: Question, describes: bool) -> layout.Shapes:
     """Concept sets are in the order of their names. A measurement is its concept and its unit."""
-    if not question.is_omop:
+    if not question.intake.has_provenance:
         return {}
     sets = len(question.concepts or ())
     outcomes = len(outcomes_of(question))
@@ -234,12 +234,12 @@ def with_measurements(question: Question, measurements: list[str]) -> Question:
 
 def with_room_for_measurements(question: Question) -> Question:
     """A question with as many columns as a Profile summary describes."""
-    return with_measurements(question, padding(OFFERED_MEASUREMENTS)) if question.is_omop else question
+    return with_measurements(question, padding(OFFERED_MEASUREMENTS * question.intake.has_history))
 
 
 def without_measurements(question: Question) -> Question:
     """The question as a hospital approves it, whichever measurements the planner then adds."""
-    if not question.is_omop:
+    if not question.intake.has_history:
         return question
     kept = (name for name in question.covariates if name in question.modifiers or not columns.measured(name))
     return replace(question, covariates=tuple(kept))

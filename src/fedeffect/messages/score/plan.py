@@ -12,7 +12,7 @@ from functools import lru_cache
 from typing import Annotated, NamedTuple
 
 import numpy as np
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -110,7 +110,7 @@ class PopulationPlan(Struct, frozen=True):
     """The number of that set of models, unless it is 0."""
     is_barred: bool | UnsetType = UNSET
     """Whether those models leave it out since it decides the treatment. It then has no effect."""
-    has_bridges: bool | UnsetType = UNSET
+    has_findings: bool | UnsetType = field(default=UNSET, name="has_bridges")
     """Whether it is a subgroup whose own findings of the design the request carries."""
     odds: OddsCounts | UnsetType = UNSET
     """Its patients by their odds of treatment, if the Census counted them."""

@@ -146,10 +146,8 @@ class AgreedColumns(Struct, frozen=True):
         """`unknown` says that outcomes may be missing at a site that sent no profile. `dated` has the
         covariates that are dates."""
         question = header.question
-        columns, proxies = (
-            self.described[: len(question.covariates)],
-            self.described[len(question.covariates) :],
-        )
+        split = len(question.covariates)
+        columns, further = self.described[:split], self.described[split:]
         unknown |= any(profile.unknown > _NEGLIGIBLE * profile.rows for profile in profiles)
         skewed = [
             at for at, c in enumerate(columns) if isinstance(c, Number) and c.continuous and len(c.knots) > 2
@@ -169,7 +167,7 @@ class AgreedColumns(Struct, frozen=True):
         outcome = replace(outcome, unknown=unknown)
         seasons = [at for at in dated if isinstance(columns[at], Number) for _ in range(SEASON_TERMS)]
         extra = (*plain, *seasons, *tails)
-        encoding = Encoding(columns, outcome, proxies, extra, self.crowded, far, len(tails), len(seasons))
+        encoding = Encoding(columns, outcome, further, extra, self.crowded, far, len(tails), len(seasons))
         return replace(encoding, design_effects=_design_effects(profiles))
 
 

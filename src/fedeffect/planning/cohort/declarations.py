@@ -47,7 +47,7 @@ class Hospitals:
 
     def with_declarations(self, question: Question, entries: Dictionary) -> Dictionary:
         """A hospital's word on its own table comes before the network's, but for the dictionary's `at`."""
-        if question.is_omop or not self._declared:
+        if not question.intake.is_mapped or not self._declared:
             return entries
         study, columns = _Uses(question), {}
         for column in study.roles:
@@ -75,10 +75,10 @@ class Hospitals:
         found: dict[Guess, list[str]] = defaultdict(list)
         for site in filter(self._of_loading.get, self._sites.sites):
             for each in self._of_loading[site]:
-                is_used = question.is_omop or each.column is None or each.column in study.roles
+                is_used = not question.intake.is_mapped or each.column is None or each.column in study.roles
                 if is_used and not (each.setting == "row" and entries.row_for(site)):
                     found[each].append(site)
-        if not question.is_omop:
+        if question.intake.is_mapped:
             found |= _of_words(question, entries, catalog)
             for column in study.roles:
                 wanted = study.doubts(column)

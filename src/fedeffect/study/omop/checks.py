@@ -35,11 +35,6 @@ def check_design_columns(question: Question) -> None:
                     f"{column!r} looks past day 0, so the treatment may have changed it. It can be used in "
                     f"`cohort`, but not in the role {role!r}."
                 )
-        if design.grace and columns.measured(column) and role in ("cohort", "subgroup"):
-            raise StudyError(
-                f"{column!r} changes during a grace period, so it cannot be used in the role {role!r}. Use "
-                "one of [lookbacks]."
-            )
         if column == columns.CARE_SITE and column in design.labelled and role not in ("covariate", "cluster"):
             raise StudyError(
                 f"Each hospital has its own ids for {column!r}, so it can only be a covariate or the cluster."

@@ -297,15 +297,15 @@ def _check_index(design: Design) -> None:
             f"The concept set {name!r} defines the arms, so `censor_at` cannot name it. To censor at a "
             "switch, use [new_users.on_treatment]."
         )
-    most = MAX_WINDOWS - bool(design.grace)
+    most = MAX_WINDOWS - len(design.windows) + len(design.baseline)
     if not 1 <= len(design.baseline) <= most:
         raise StudyError(f"`covariate_days` must have 1 to {most} windows.")
     for window in design.baseline:
         _check_window("`covariate_days`", window.days, 0)
     if index.study_period and index.study_period[0] > index.study_period[1]:
         raise StudyError("`study_period` must give its first date, and then its last.")
-    if max(design.landmark, design.grace) >= design.horizon and not design.from_discharge:
-        raise StudyError(f"`{'grace' if design.grace else 'landmark'}_days` must be before the horizon.")
+    if design.landmark >= design.horizon and not design.from_discharge:
+        raise StudyError("`landmark_days` must be before the horizon.")
 
 
 def _check_controls(design: Design, controls: tuple[str, ...]) -> None:
