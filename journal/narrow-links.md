@@ -1,5 +1,7 @@
 # A coordinator with a narrow link
 
+The present design is in [the last part](#the-site-decides-and-the-home-reads-what-is-unacknowledged). The link gauge, which comes first, has been deleted.
+
 ## The problem
 
 With 1,000 sites and one coordinator's link at 5 Mbit/s, a study of 0.4.0 took 40 s in place of 16, and seven healthy sites were marked absent. Sites left a coordinator only when a ping was late,
@@ -61,3 +63,43 @@ and a study with `wait_s = 0` can publish without one. An analyst could no more 
 
 A site that left a slow disk could [move to the narrow link](bugs/site-moves-to-narrow-link.md). Before that was mended, one run of the loaded test marked three healthy sites absent.
 After it, two runs of three met both goals, and the third marked four sites absent, all at a load of 75 to 85 on 32 cores. [The last cause that we found](bugs/slow-sites-hide-a-narrow-link.md) was in the gauge, and the test now passes with its first limits.
+
+## The site decides, and the home reads what is unacknowledged
+
+The loaded test still failed in three of five full runs, after [three more rounds of patches](streams.md#what-went-wrong). We ran it three times more, on crowded cores, with each reading logged, and it failed once.
+The faults had three causes in common.
+
+| Cause | Seen as |
+|---|---|
+| The gauge read *events*: gaps that had ended. A jam ends no gap, so it needed a second rule for stalls, a third for sites that were answered in one, and a fourth for those that it had given up | The stall's rule began after 3 s. Score waits 3 s for the last sites once its rule is met, so the two raced |
+| It took a site's slowness to poll for the link's, less what the site owned up to in steps of 0.25 s | In the failed run the sound coordinators' last readings were 7.9 and 0.3 s, and the narrowed one's 0.6. Sites went back to it |
+| The word to leave went through the jam, and any frame that trickled down put off the site's own ping | Sites stayed for up to 33 s |
+
+Now each frame says how many its sender has read, and a site acknowledges from its event loop, whatever its poll is doing. So both ends can read a *state* at any time: the age of what is unacknowledged.
+
+| Part | Rule |
+|---|---|
+| Leaving, `wire/homing.py` | A site whose stream is late pings its home, and after a head start the others. It moves to one that answers first, and stays away for five minutes |
+| Excusing, `cluster/streams.py` | The link's delay is the longest that more streams have waited than have since got through. It grows with the clock from the jam's first moment, so every patience stands still |
+| Absence | A site has gone when its stream is closed or unacknowledged for 3 s more than that, and another stream has since got through. A late poll is no evidence for 10 s |
+| Stale polls | A node numbers its polls over all its streams. One that a jam delivers late is ignored, and so is the end of its stream |
+| What is left of the headers | `Fedeffect-Narrow` names the one worst link, only so that a site which never used it tries it last. No coordinator sheds its sites for its link: at 1,000 sites that had sent them all to one home |
+
+We had rejected "each site times its own transfers", above, for fear of handshakes. But a site already pinged after 1.5 beats of silence. It now does so after as much lateness, and rests twice as long after each look.
+
+**Why ping the home too?** Its stream may be late behind the site's own upload, in its own socket. Another coordinator would then always seem quicker, and the upload would begin again for ever.
+
+**What the simulator found,** once its links had bandwidth (`--scenario narrow-links`). Both were in its first 20 seeds, and both need every link to be narrow.
+
+- Streams were forgotten after a fixed time, though the link was still working through older bytes. They now age by the link's own clock while anything arrives.
+- Sites chased each other among busy homes. Each move now triples the next head start, and a random lot keeps sites out of step.
+
+Our first reading was the median age over all streams. An idle stream is sent nothing for 3.3 s, so it voted for a sound link without evidence. It now has no vote.
+
+**Limits.** A router that lets a ping pass a queue of uploads keeps sites on the narrow link. They are then slow, and not absent, as long as a piece of 32 KiB gets through now and then. A home with under three streams excuses none.
+
+## A site that was absent at 0 rows
+
+One loaded run broke two checks with "counts hospital_11 at 0 rows, and it holds 13". The site's log explained it. It had missed Profile, and had then said in eleven fitting rounds that it had too few patients, which counts as 0 rows.
+Only Profile's refusals stood for Score, so it was asked again, was behind the narrow link, and was listed as absent. The count was its own word, and the estimate was right, but the label was wrong, and a strict study would have waited for it.
+That refusal now stands from any round.

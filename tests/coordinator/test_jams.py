@@ -5,7 +5,7 @@ from itertools import cycle
 
 import pytest
 
-from fedeffect.coordinator.cluster import link_gauge, presence
+from fedeffect.coordinator.cluster import presence, streams
 from fedeffect.coordinator.cluster.gossip import Ask
 from tests.simulation.loop import now
 
@@ -136,25 +136,74 @@ def test_sites_whose_calls_queue_before_a_coordinator_sees_them_are_not_offline(
         await assert_nobody_is_dropped(net)
 
 
-@pytest.mark.parametrize(("narrow", "slow"), [(range(0, 30, 3), 1), (range(0, 9, 3), 0), (range(30), 0)])
-def test_a_coordinator_sheds_its_sites_only_if_the_narrow_link_is_its_own(simulated, narrow, slow):
+@pytest.mark.parametrize(
+    ("narrow", "named", "is_last"),
+    [("a", {"a"}, True), (["s00", "s03", "s06"], {None}, False), ("abc", {*"abc"}, False)],
+)
+def test_a_coordinator_is_avoided_only_if_the_narrow_link_is_its_own(simulated, narrow, named, is_last):
     @simulated
     async def _(net):
         await net.start(alike(30))
-        names, links = list(net.world.machines), [asyncio.Lock() for _ in range(3)]
-        for number, site in enumerate(net.sites.values()):
-            stay_with(site, names[number % 3])
-            if number in narrow:
-                site.call = behind(links[number % 3], 0.3, site.call)
+        for site, name in zip(net.sites.values(), cycle(net.world.machines)):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        net.world.network.bytes_a_second = {(name, True): 100 if len(name) == 1 else 30 for name in narrow}
         await asyncio.sleep(20)
-        gossip = net.world.machines[names[0]].run.coordinator.gossip
-        assert gossip.lagging() == {*names[:slow]}
+        gossip = net.world.machines["b"].run.coordinator.gossip
+
+        def check():
+            assert gossip.health_monitor.narrowest() in named and not gossip.lagging()
+            assert (len({gossip.order(str(study))[-1] for study in range(20)}) == 1) == is_last
+
+        check()
         for site in net.sites.values():
             site.stop()
         await asyncio.sleep(60)
-        assert gossip.lagging() == {*names[:slow]}
-        await asyncio.sleep(link_gauge.REMEMBERED_S)
-        assert not gossip.lagging()
+        check()
+        await asyncio.sleep(streams.REMEMBERED_S)
+        assert gossip.health_monitor.narrowest() is None
+
+
+def test_sites_that_are_slow_to_poll_again_are_online_and_make_no_link_look_narrow(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(15))
+        for site, name in zip(net.sites.values(), cycle(net.world.machines)):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        for site in [*net.sites.values()][::3]:
+            site.work = behind(asyncio.Lock(), 6, site.work)
+        await assert_nobody_is_dropped(net, studies=1)
+        assert net.world.machines["b"].run.coordinator.gossip.health_monitor.narrowest() is None
+
+
+def test_a_site_that_polls_no_more_is_offline_though_its_stream_lives(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(3))
+        net.sites["s00"].work = lambda _: asyncio.sleep(1e6)
+        await asyncio.sleep(17)
+        seen = net.world.machines["a"].run.coordinator.components.presence
+        assert [seen.is_online(site, now()) for site in net.sites] == [False, True, True]
+
+
+@pytest.mark.parametrize("frozen", [1, 5])
+def test_sites_that_freeze_together_are_excused_only_for_as_long_as_they_would_take_to_move(
+    simulated, frozen
+):
+    @simulated
+    async def _(net):
+        await net.start(alike(15))
+        for site, name in zip(net.sites.values(), cycle(net.world.machines)):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        sites = [*net.sites][::3][:frozen]
+        net.world.network.cut |= {(site, "a") for site in sites}
+        seen, doing = net.world.machines["b"].run.coordinator.components.presence, []
+        for wait_s in (4.5, 2):
+            await asyncio.sleep(wait_s)
+            doing.append({seen.doing(site, "", now()) for site in sites})
+        assert doing == [{"offline" if frozen == 1 else "computing"}, {"offline"}]
 
 
 def test_sites_are_not_dropped_while_they_find_that_their_link_has_stalled(simulated, monkeypatch):
@@ -171,15 +220,6 @@ def test_sites_are_not_dropped_while_they_find_that_their_link_has_stalled(simul
             asyncio.get_running_loop().call_later(7, setattr, site, "call", site.call)
             site.call = behind(asyncio.Semaphore(9), 7, site.call)
         await assert_nobody_is_dropped(net, studies=1)
-
-
-def test_a_gauge_reads_a_narrow_link_though_its_sites_leave_one_by_one():
-    gauge = link_gauge.LinkGauge()
-    for site in "abcdeabc":
-        gauge.note(site, 0.01, 1)
-    for at, site in enumerate("edcba", 8):
-        gauge.note(site, 7, at)
-    assert gauge.worst_s(20) == 7
 
 
 def test_a_site_whose_poll_waits_for_its_turn_is_not_offline(simulated):
@@ -203,8 +243,7 @@ def test_a_large_network_finds_a_dead_site_as_quickly_as_a_small_one(simulated, 
         for site, name in zip(net.sites.values(), cycle(net.world.machines)):
             stay_with(site, name)
         await asyncio.sleep(40)
-        site.work = lambda _: asyncio.sleep(1e6)  # it freezes with a poll in hand
-        site.took_s = 1e6
+        net.world.network.cut.add((site.name, site.reaches[0]))  # as if it froze, with a poll in hand
         began, study = now(), await net.analyst.submit("k", coverage=HASTY)
         await net.analyst.until(study)
         assert now() - began < presence.RETURN_S + 4

@@ -103,6 +103,13 @@ async def test_a_coordinator_that_waited_long_for_a_majority_is_unsure_when_it_f
     assert poll(presence, "standby", 29, "lacking") == ()
 
 
+async def test_a_poll_that_a_jammed_link_delivers_after_a_later_one_is_no_news():
+    here, there = started(), started()
+    there.hear("a", site_api.Poll(node="main"), 10, 8)
+    tell(there, here, 10).hear("a", site_api.Poll(node="main", trouble="disk"), 11, 7)
+    assert not here.workload("a").trouble and here.silent_s("a", 11) == pytest.approx(1, abs=0.02)
+
+
 async def test_news_of_many_machines_does_not_echo():
     here, there = started(), started()
     for number in range(3 * MOST_MACHINES):

@@ -8,7 +8,7 @@ from msgspec import json, msgpack, structs
 
 from fedeffect.coordinator.web.call import SILENCE_S
 from fedeffect.wire import api, routes, site_api
-from fedeffect.wire.stream import ANSWERS_AT_ONCE, PIECE_BYTES, Ask, Pipe, Reply, SiteEnd
+from fedeffect.wire.stream import ANSWERS_AT_ONCE, HEAD, MORE, PIECE_BYTES, Ask, Pipe, Reply, SiteEnd
 from tests.coordinator.test_answers import THREE, open_round
 from tests.simulation.loop import now
 from tests.simulation.streams import STALL_S, WINDOW_FRAMES, connect
@@ -95,7 +95,7 @@ def test_a_site_whose_answer_fills_a_thin_link_is_not_offline(simulated):
         await pipe_on(socket := await connect(site, "a")).send(POLL)
         presence = net.world.machines["b"].run.coordinator.components.presence
         for _ in range(2 * WINDOW_FRAMES // 3):
-            await socket.send_bytes(b"\x01" + bytes(PIECE_BYTES))
+            await socket.send_bytes(HEAD.pack(MORE, 0) + bytes(PIECE_BYTES))
             await asyncio.sleep(1.5)
             assert presence.doing("s1", f"{task.study}/{task.round}", now()) != "offline"
 
@@ -133,15 +133,19 @@ def test_news_names_the_poll_that_it_rests_on(simulated):
         assert await poll(3) == (1, 3)
 
 
-def test_pulses_hold_a_site_only_while_its_home_hears_it(simulated):
+@pytest.mark.parametrize("is_inward", [True, False])
+def test_a_site_sees_a_jam_in_either_direction_though_frames_keep_coming(simulated, is_inward):
     @simulated
     async def _(net):
         await net.start(THREE)
         (site := net.sites["s1"]).stop()
-        pulses = []
-        end = SiteEnd(socket := await connect(site, "a"), STALL_S, lambda: pulses.append(now()))
-        await asyncio.sleep(5)
-        assert now() - end.pipe.heard_at < 0.4 and now() - pulses[-1] > 1.5
-        await socket.send_bytes(b"\x01" + bytes(PIECE_BYTES))
-        await asyncio.sleep(1)
-        assert now() - pulses[-1] < 0.4
+        end, network = SiteEnd(await connect(site, "a"), STALL_S), net.world.network
+        waits_s = []
+        for rate in (None, 4):
+            network.bytes_a_second["a", is_inward] = rate
+            await end.pipe.send(POLL)
+            for _ in range(12):
+                await asyncio.sleep(1)
+                await end.pipe.send(POLL)
+            waits_s.append(end.waited_s())
+        assert waits_s[0] < 0.4 and waits_s[1] > 5

@@ -16,12 +16,13 @@ from fedeffect.identity.home import Home
 from fedeffect.wire import routes, site_api
 from fedeffect.wire.dial import Dialler, Rejected
 from fedeffect.wire.network_api import Revocation
-from fedeffect.wire.stream import MESSAGE_BYTES, PIECE_BYTES, Ask
+from fedeffect.wire.stream import HEAD, LAST, MESSAGE_BYTES, MORE, PIECE_BYTES, PULSE, Ask
 from tests.end_to_end.hospitals import STUDY
 from tests.end_to_end.network import PATIENCE_S
 from tests.faults.running import running
 
 ONLY = "coordinator-1"
+A_PULSE = HEAD.pack(PULSE, 0)
 
 
 @pytest.fixture(scope="module")
@@ -41,15 +42,15 @@ async def stream(network, home):
 async def until_cut(socket):
     """A coordinator would cut a silent caller in the end, so this one keeps speaking."""
     with suppress(ConnectionError, TypeError):
-        while await socket.receive_bytes() == b"":
-            await socket.send_bytes(b"")
+        while (await socket.receive_bytes())[0] == PULSE:
+            await socket.send_bytes(A_PULSE)
 
 
 async def test_a_revocation_cuts_the_stream_and_the_site_is_told_why(network):
     home, identity = network.member("site", "gone"), pki.Identity("site", "gone")
     revocation = Revocation.of(Authority(network.home / "authority").marks_to_revoke(identity))
     async with stream(network, home) as socket:
-        assert await socket.receive_bytes() == b""
+        assert await socket.receive_bytes() == A_PULSE
         with Client(network.home / "operator", patience_s=PATIENCE_S) as operator:
             await asyncio.to_thread(operator.call, routes.REVOKE, revocation)
         await until_cut(socket)
@@ -77,12 +78,14 @@ async def test_only_a_site_gets_a_stream(network):
 @pytest.mark.parametrize(
     "frames",
     [
-        [b"\x00nonsense"],
-        [b"\x00" + msgpack.encode(Ask(1, routes.REVOKE.name, {}, {}, "", b"{}"))],
-        [b"\x01" + bytes(PIECE_BYTES)] * (MESSAGE_BYTES // PIECE_BYTES + 1),
+        [HEAD.pack(LAST, 0) + b"nonsense"],
+        [HEAD.pack(LAST, 0) + msgpack.encode(Ask(1, routes.REVOKE.name, {}, {}, "", b"{}"))],
+        [HEAD.pack(MORE, 0) + bytes(PIECE_BYTES)] * (MESSAGE_BYTES // PIECE_BYTES + 1),
         [bytes(4 * PIECE_BYTES)],
+        [b""],
+        [HEAD.pack(PULSE, 7000)],
     ],
-    ids=["no call", "another call", "an endless message", "a long frame"],
+    ids=["no call", "another call", "an endless message", "a long frame", "no head", "a false count"],
 )
 async def test_bad_frames_cut_the_stream_and_nothing_else(network, frames):
     async with stream(network, network.member("site", "odd")) as socket:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from unittest.mock import patch
 
 from fedeffect.coordinator.cluster.restores import Restores, _Restored
+from fedeffect.coordinator.cluster.streams import Streams
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.stages import Stages
@@ -28,6 +29,7 @@ from fedeffect.site.decisions.keys import Signer
 from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.policies import Policies
 from fedeffect.wire.decisions import names
+from fedeffect.wire.stream import SiteEnd
 from tests.coordinator.toy import HomeInMemory
 from tests.simulation.machine import Files, Run
 
@@ -142,6 +144,8 @@ async def without_the_opening(ledger, key, value, files=(), working_files=(), cr
 
 
 MUTANTS = {
+    "sites-stay": Mutant("narrow-links", "link: stayed", [(SiteEnd, "waited_s", lambda _: 0.0)]),
+    "link-not-excused": Mutant("narrow-links", "link: absent", [(Streams, "_delay_s", lambda *_: (0.0, 0))]),
     "batches-forgotten": Mutant("reopened-batches", "one draw", [(Opener, "_fixed", last_batches_only)]),
     "opening-not-replicated": Mutant("sealed", "1: durable", [(Replica, "create", without_the_opening)]),
     "summaries-not-replicated": Mutant("studies", "1: durable", [(Stages, "write", write_without_summaries)]),

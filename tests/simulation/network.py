@@ -17,6 +17,17 @@ class Network:
         """Pairs in which the first cannot call the second, though it can answer it: a firewall."""
         self.held = {}
         """Extra delay for one kind of request on one link. It opens windows that chance seldom does."""
+        self.bytes_a_second = {}
+        """The narrow links between sites and coordinators, by name and whether inward. Each is one queue."""
+        self._free_at = {}
+
+    def through_at(self, sender, receiver, size):
+        """When so many bytes, sent now, will have passed both ends' links."""
+        at = now()
+        for way in ((sender, False), (receiver, True)):
+            if rate := self.bytes_a_second.get(way):
+                at = self._free_at[way] = max(self._free_at.get(way, at), at) + size / rate
+        return at
 
     def connected(self, one, other):
         return (one, other) not in self.cut and (other, one) not in self.cut

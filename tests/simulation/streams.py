@@ -29,7 +29,8 @@ class Socket:
     async def send_bytes(self, frame):
         if self._is_closed:
             raise ConnectionResetError
-        await self._unsent.put((now() + self._world.network.latency(), frame))
+        network = self._world.network
+        await self._unsent.put((network.through_at(*self._pair, len(frame)) + network.latency(), frame))
 
     async def receive_bytes(self):
         if (frame := await self.unread.get()) is None:
@@ -40,7 +41,8 @@ class Socket:
         self._is_closed = True
         while self._unsent.full():
             self._unsent.get_nowait()
-        self._unsent.put_nowait((now() + self._world.network.latency(), None))
+        network = self._world.network
+        self._unsent.put_nowait((network.through_at(*self._pair, 0) + network.latency(), None))
 
     async def carry_to(self, other):
         network, frame = self._world.network, b""
@@ -74,7 +76,7 @@ class Guard:
         return STALL_S
 
 
-async def connect(caller, home):
+async def connect(caller, home, padding=0):
     """The caller's socket, with a `HomeEnd` on its far side."""
     world, machine = caller.world, caller.world.machines[home]
 
@@ -82,7 +84,7 @@ async def connect(caller, home):
         return run
 
     async def carry(tasks):
-        return {}
+        return {task.request: bytes(padding) for task in tasks if padding}
 
     run = await world.network.call(caller, home, accept)
     near, far = Socket(world, caller.name, home, machine), Socket(world, home, caller.name, machine)
@@ -97,19 +99,25 @@ class Streams:
     """A site's streams. As with the dialler, it keeps the one to the coordinator that it last polled."""
 
     def __init__(self, caller):
-        self._caller, self._ends, self._opening = caller, {}, asyncio.Lock()
+        self._caller, self.ends, self._opening = caller, {}, asyncio.Lock()
         self.asked_at = 0.0
+        self.padding = 0
+        """Added to each answer, and half of it to each request, to give them real ones' sizes."""
 
     def close(self, but=None):
-        for home, end in list(self._ends.items()):
+        for home, end in list(self.ends.items()):
             if but is None or (home != but and not end.is_busy):
-                self._ends.pop(home).reading.cancel()
+                self.ends.pop(home).reading.cancel()
 
     async def call(self, route, parts, query, body, home):
         async with self._opening:
-            if (end := self._ends.get(home)) is None or end.reading.done() or end.reading.cancelling():
-                end = self._ends[home] = SiteEnd(socket := await connect(self._caller, home), STALL_S)
+            if (end := self.ends.get(home)) is None or end.reading.done() or end.reading.cancelling():
+                end = self.ends[home] = SiteEnd(
+                    socket := await connect(self._caller, home, self.padding // 2), STALL_S
+                )
                 end.reading.add_done_callback(socket.close)
+        if self.padding and route is routes.SUMMARY:
+            query = query | {"padding": " " * self.padding}
         texts = (
             {name: str(value) for name, value in each.items() if value is not None} for each in (parts, query)
         )

@@ -11,8 +11,8 @@ from tests.simulation.catalogue import MIX, run_schedule, scenario_for
 from tests.simulation.mutants import MUTANTS
 from tests.simulation.world import Violation
 
-SLOW_TO_CATCH = ("no-fence", "coverage-rule-ignored")
-"""Their checkers have quicker mutants. Run these with `python -m tests.simulation --mutant`."""
+SLOW_TO_CATCH = ("no-fence", "coverage-rule-ignored", "link-not-excused")
+"""Their protections have quicker tests. Run these with `python -m tests.simulation --mutant`."""
 
 
 @pytest.mark.parametrize("seed", range(2 * len(MIX)))
@@ -56,6 +56,11 @@ def test_the_promises_hold_when_studies_are_planned_again_for_late_sites(seed):
 @pytest.mark.parametrize("scenario", ["lost-after-profile", "reopened-batches"])
 def test_the_promises_hold_when_sites_leave_at_chosen_moments(scenario, seed):
     assert run_schedule(scenario, seed)["virtual ms"] > 0
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 7, 18])
+def test_no_healthy_site_is_absent_or_stays_behind_a_narrow_link(seed):
+    assert run_schedule("narrow-links", seed)["studies"] > 0
 
 
 @pytest.mark.parametrize("name", [name for name in MUTANTS if name not in SLOW_TO_CATCH])

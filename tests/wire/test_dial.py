@@ -2,10 +2,11 @@
 
 import asyncio
 import socket
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import pytest
 from aiohttp import web
+from msgspec import msgpack
 
 from fedeffect.identity.addresses import Network, Replica
 from fedeffect.identity.authority import Authority
@@ -14,6 +15,7 @@ from fedeffect.identity.tls import holder_of
 from fedeffect.wire import api, routes
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.endpoint import Rejected
+from fedeffect.wire.stream import Ask, Pipe, Reply
 
 
 async def sound(request):
@@ -273,10 +275,6 @@ async def test_a_caller_leaves_a_coordinator_that_says_it_is_slow(dial):
     assert [await dialler.fetch(routes.HEALTH) for _ in range(3)] == [b"slow", b"whole", b"whole"]
 
 
-async def says_it_is_narrow(request):
-    return web.Response(body=b"narrow", headers={api.SLOW_HEADER: "link"})
-
-
 async def test_a_site_that_leaves_takes_its_waiting_calls_along(dial):
     stuck = asyncio.Event()
 
@@ -284,7 +282,7 @@ async def test_a_site_that_leaves_takes_its_waiting_calls_along(dial):
         if request.path == routes.SITES.path:
             stuck.set()
             await asyncio.Future()
-        return await says_it_is_narrow(request)
+        return await says_it_is_slow(request)
 
     dialler = await dial(jammed, sound)
     dialler._is_site = True
@@ -300,16 +298,57 @@ async def test_a_caller_that_leaves_a_slow_disk_passes_over_a_link_that_it_is_to
     async def warns(request):
         return web.Response(headers={api.SLOW_HEADER: "disk", api.NARROW_HEADER: "c1"})
 
-    dialler = await dial(warns, says_it_is_narrow, sound)
+    dialler = await dial(warns, sound, sound)
     await dialler.fetch(routes.BUNDLE, study="s")
     assert dialler._preferred == 2
 
 
 async def test_a_narrow_link_is_tried_last_and_a_slow_disk_before_it(dial):
-    dialler = await dial(sound, says_it_is_narrow, says_it_is_slow, sound)
+    async def warns(request):
+        return web.Response(headers={api.NARROW_HEADER: "c1"})
+
+    dialler = await dial(warns, sound, says_it_is_slow, sound)
+    await dialler.fetch(routes.BUNDLE, study="s")
     for endpoint in dialler._endpoints:
         await endpoint.request("GET", routes.PING.path, lambda response: response.read())
     assert [*map(dialler._endpoints.index, dialler._in_order())] == [0, 3, 2, 1]
+
+
+def home_with_a_stream(name, jam):
+    """Once `jam` is set it reads nothing more, and answers no ping. Its pulses still get through."""
+
+    async def handler(request):
+        if request.path != routes.STREAM.path:
+            return await (paused if jam.is_set() else sound)(request)
+        await (socket := web.WebSocketResponse()).prepare(request)
+        pipe = Pipe(socket, 60, lambda _: None)
+        with suppress(ConnectionError):
+            while not jam.is_set():
+                ask = msgpack.decode(await pipe.receive(), type=Ask)
+                await pipe.send(Reply(ask.number, 200, {api.BEAT_HEADER: "0.15"}, name))
+            while True:
+                await pipe.pulse()
+                await asyncio.sleep(0.05)
+        return socket
+
+    return handler
+
+
+async def test_a_site_leaves_a_home_that_it_hears_but_cannot_reach_and_does_not_go_back(dial, monkeypatch):
+    monkeypatch.setattr("fedeffect.wire.dial.HOMING_S", 0.01)
+    jam = asyncio.Event()
+    dialler = await dial(home_with_a_stream(b"first", jam), home_with_a_stream(b"second", asyncio.Event()))
+    dialler._is_site = True
+    for endpoint in dialler._endpoints:
+        endpoint.until_silent = lambda **_: paused(None)  # so that no hiccup of this machine moves it
+    async with asyncio.timeout(60):
+        assert (await dialler.poll(b"")).body == b"first"
+        jam.set()
+        while (await dialler.poll(b"")).body == b"first":
+            pass
+        jam.clear()
+        await dialler._homing
+        assert (await dialler.poll(b"")).body == b"second"
 
 
 async def test_a_caller_bears_with_a_slow_coordinator_if_it_reaches_no_other(dial):

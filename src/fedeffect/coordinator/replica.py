@@ -57,7 +57,7 @@ class Coordinator:
         ledger_cache = LedgerCache(ledger, answer_store.entries, self._on_stage)
         presence = Presence(lambda: len(ledger_cache.roster.sites), now())
         health_monitor = HealthMonitor(
-            ledger, calendar, lambda: compute.fault or self.keeper.fault, presence.link
+            ledger, calendar, lambda: compute.fault or self.keeper.fault, presence.streams
         )
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         seats = Seats(ledger, key_pair, kept_seat)

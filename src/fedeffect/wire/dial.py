@@ -17,7 +17,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import cycle
 from pathlib import Path
-from time import monotonic, time
+from time import time
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
 from urllib.request import getproxies
@@ -31,12 +31,13 @@ from fedeffect.identity.pki import credential
 from fedeffect.identity.tls import trust_only
 from fedeffect.support.disk import replacing
 from fedeffect.support.http import client_session
-from fedeffect.wire.api import BEAT_S, MARK_HEADER, SECONDS_STEP
+from fedeffect.wire.api import BEAT_S, MARK_HEADER
 from fedeffect.wire.dropped import overlook_dropped_connections
 from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reader, Rejected, Told
+from fedeffect.wire.homing import keep_quickest
 from fedeffect.wire.mark import SAVE_EVERY_S, KeptMark
 from fedeffect.wire.proxy import Proxy
-from fedeffect.wire.routes import NETWORK, PING, POLL, REFUSE, RENEW, SUMMARY, Route
+from fedeffect.wire.routes import NETWORK, POLL, REFUSE, RENEW, SUMMARY, Route
 from fedeffect.wire.stream import STREAMED_BYTES
 
 __all__ = ["Body", "Dialler", "Expired", "Query", "Rejected", "Unreachable"]
@@ -70,6 +71,8 @@ connection, and in a busy spell every call would then cost a handshake (journal/
 HOMING_S = 10.0
 """A site that has left its own coordinator asks this often whether it is back. Otherwise the sites would all
 stay with whichever was first to start, or last to be restarted."""
+SHUN_S = 300.0
+"""A site does not go back for this long to a home that it found slow. An idle link looks sound."""
 LOOK_S = 1.0  # between looks at the certificate's file
 RENEWAL_S, TRIES_A_LIFETIME = 5.0, 400
 """How long a renewal may hold up the call that found it due, and how often it is tried: about once a day."""
@@ -102,8 +105,8 @@ class Dialler:
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, dict[Endpoint, float]()
         self._usual_s = SECOND_OPINION_S[1]
-        self._polled_at = math.inf
         self._homing: asyncio.Task[None] | None = None
+        self._watching: asyncio.Task[None] | None = None
         self._lingering: set[_Race[Any]] = set()
         self._is_site = self._held.identity.role == "site"
         self._first_beat_s = SITE_FIRST_BEAT_S if self._is_site else BEAT_S[0]
@@ -187,9 +190,9 @@ class Dialler:
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        if self._homing is not None:
-            self._homing.cancel()
-            await asyncio.wait([self._homing])
+        for task in filter(None, (self._homing, self._watching)):
+            task.cancel()
+            await asyncio.wait([task])
         await asyncio.gather(*(race.stop() for race in self._lingering))
         for endpoint in self._opened.values():
             await endpoint.close()
@@ -215,10 +218,10 @@ class Dialler:
 
     async def poll(self, body: Body) -> Told:
         """Sends a site's poll on its stream, and gives the next work that its home pushes."""
-        began = monotonic()
-        kept_s, self._polled_at = max(began - self._polled_at, 0.0), math.inf
-        told = await self._streamed(POLL, body, {"kept_s": kept_s - kept_s % SECONDS_STEP or None}, {})
-        self._polled_at = monotonic() - kept_s * (told.asked_at < began)  # the home never read this poll
+        self._watching = self._watching or asyncio.create_task(
+            keep_quickest(self._in_order, self._move, random.random())
+        )
+        told = await self._streamed(POLL, body, {}, {})
         for endpoint in self._opened.values():
             if endpoint is not self._endpoints[self._preferred]:
                 endpoint.end_stream()
@@ -320,8 +323,7 @@ class Dialler:
             else:
                 await race.stop()
         for replica in self._network.coordinators:
-            if (other := self._opened[replica.url]) is not winner:
-                other.is_narrow = replica.name in winner.names_narrow
+            self._opened[replica.url].is_narrow = replica.name == winner.narrowest
         if endpoints is self._endpoints:
             self._prefer(endpoints.index(winner), first)
         for endpoint in self._endpoints:
@@ -334,9 +336,15 @@ class Dialler:
         return answer.result()
 
     def _in_order(self) -> list[Endpoint]:
-        """The preferred coordinator, then the others in turn, but last those that said they were slow."""
+        """The preferred coordinator, then the others in turn, but last those that are known to be slow."""
         first, *others = self._endpoints[self._preferred :] + self._endpoints[: self._preferred]
-        return [first, *sorted(others, key=lambda endpoint: (endpoint.is_narrow, endpoint.is_slow))]
+        return [first, *sorted(others, key=lambda each: (each.is_narrow + _is_shunned(each), each.is_slow))]
+
+    def _move(self, home: Endpoint, other: Endpoint) -> None:
+        if other in self._endpoints:
+            log.info("left a slow coordinator", extra={"left": home.url, "chosen": other.url})
+            self._preferred = self._endpoints.index(other)
+            home.leave()
 
     def _prefer(self, winner: int, first: int) -> None:
         """Chooses the coordinator for later calls. A call that began before a failover does not undo it."""
@@ -356,10 +364,14 @@ class Dialler:
         await asyncio.sleep(HOMING_S * random.uniform(0.5, 1.5))
         home, clock = self._endpoints[0], asyncio.get_running_loop().time
         began = clock()
-        with suppress(Failed, Rejected):
-            await home.request("GET", PING.path, aiohttp.ClientResponse.read)
-            if not home.is_slow and clock() - began < home.beat_s:
-                self._preferred = 0
+        if home.is_narrow or _is_shunned(home) or not await home.answers():
+            return
+        if not home.is_slow and clock() - began < home.beat_s:
+            self._preferred = 0
+
+
+def _is_shunned(endpoint: Endpoint) -> bool:
+    return asyncio.get_running_loop().time() < endpoint.left_at + SHUN_S
 
 
 def _encoded(body: Body) -> bytes | None:

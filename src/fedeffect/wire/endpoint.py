@@ -97,9 +97,9 @@ class Endpoint:
         """Called when its port is closed, or it says that it cannot serve."""
         self.way: dict[str, Any] = {}
         """The options that choose a request's connection: its TLS context, and any proxy."""
-        self.answered_at = self._pulsed_at = -math.inf
+        self.answered_at = self.left_at = -math.inf
         self.is_slow = self.is_narrow = False
-        self.names_narrow: list[str] = []
+        self.narrowest: str | None = None
         self.revision = 0
         self.cuts = 0
         """Pings that were never answered at all."""
@@ -167,13 +167,26 @@ class Endpoint:
                         socket = await self._session.ws_connect(self.url + STREAM.path, **way)
                 except TimeoutError as error:
                     raise aiohttp.ConnectionTimeoutError from error
-                self._stream, self._stream_shows = SiteEnd(socket, SILENT_S, self._pulsed), way["ssl"]
+                self._stream, self._stream_shows = SiteEnd(socket, SILENT_S), way["ssl"]
                 self._closers.add(closer := asyncio.create_task(_close_after(self._stream, socket)))
                 closer.add_done_callback(self._closers.discard)
             return self._stream
 
-    def _pulsed(self) -> None:
-        self._pulsed_at = self._clock()
+    def waited_s(self) -> float:
+        return self._stream.waited_s() if self._stream and not self._stream.reading.done() else 0.0
+
+    async def answers(self) -> bool:
+        with suppress(Failed, Rejected):
+            await self.request("GET", PING.path, aiohttp.ClientResponse.read)
+            return True
+        return False
+
+    def leave(self) -> None:
+        """For being slow. What was on its way here is sent to the next coordinator."""
+        self.left_at = self._clock()
+        self.forsake()
+        if self._stream:
+            self._stream.reading.cancel()
 
     def _doubt_stream(self, since: float) -> None:
         """A proxy may drop a connection, and tell neither end."""
@@ -200,8 +213,7 @@ class Endpoint:
         self._slowness_s = min(self._slowness_s, self._clock() - began)
         self.beat_s = float(headers.get(BEAT_HEADER, self.beat_s))
         self.is_slow = SLOW_HEADER in headers
-        self.is_narrow = headers.get(SLOW_HEADER) == "link"
-        self.names_narrow = headers.get(NARROW_HEADER, "").split(",")
+        self.narrowest = headers.get(NARROW_HEADER)
         self.revision = int(headers.get(REVISION_HEADER, 0))
         if mark := headers.get(MARK_HEADER):
             self._session.headers[MARK_HEADER] = mark
@@ -210,7 +222,7 @@ class Endpoint:
 
     @property
     def _heard_at(self) -> float:
-        return max(self.answered_at, self._pulsed_at)
+        return max(self.answered_at, self._stream.pipe.heard_at) if self._stream else self.answered_at
 
     async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
         """Returns when a ping is late or fails. A recent answer or pulse makes a ping needless."""

@@ -72,7 +72,7 @@ ENQUIRE = Route("enquire", "POST", "/v1/site/answers", _SITE,
                 "What the network holds from this site, to compare with its release log.", Enquiry, Received)
 STREAM = Route("stream", "GET", "/v1/site/stream", _SITE,
                "Open a WebSocket for polls and answers, on which work is pushed.", None, bytes)
-POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work, ("kept_s",))
+POLL = Route("poll", "POST", "/v1/site/work", _SITE, "Wait for work.", Poll, Work)
 REQUEST = Route("request", "GET", _ROUND, _SITE,
                 "The request of an open round. Check it against the task's hash.", None, bytes)
 SERIES_FILE = Route("series_file", "GET", _ROUND + "/series", _SITE,
@@ -166,7 +166,6 @@ QUERY: dict[str, tuple[Any, str]] = {
     "table": (Annotated[str, Meta(max_length=64)], "The `table` with which that version was registered."),
     "extract_date": (Annotated[str, Meta(max_length=40)], "The extract date of that version."),
     "computed_s": (Seconds, "How long the site computed it. Slow sites are told by their peers' times."),
-    "kept_s": (Seconds, "How long after reading its last poll's answer the site sent this one."),
     "parcel": (str, "A sealed summary's envelopes, one for each coordinator: MessagePack, in base 64."),
     "stopgap": (
         Annotated[str, Meta(max_length=64)],

@@ -107,6 +107,24 @@ def test_a_site_that_the_second_plan_finds_unfit_is_not_published_from_the_first
         assert status.state == "failed" and ONE_ARM.reason in status.reason
 
 
+def test_a_site_that_missed_profile_and_then_had_too_few_patients_is_not_called_absent(simulated):
+    @simulated
+    async def _(net):
+        nobody = site_api.Refusal(status="not_estimable", reason="Too few.", cohort_rows=0)
+        await net.start(SITES | {"s5": {"rows": 100, "refusal": nobody}})
+        (small := net.sites["s5"]).stop()
+        net.sites["s1"].took_s = 6
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.9, "wait_s": 0})
+        await net.analyst.until(study, lambda status: status.progress and status.progress.round == 2)
+        small.start()
+        while not small.answered:
+            await asyncio.sleep(0.01)
+        small.stop()
+        await net.analyst.until(study)
+        (listed,) = (await net.analyst.result(study, 1))["bystanders"]
+        assert (listed["site"], listed["status"], listed["rows"]) == ("s5", "not_estimable", 0)
+
+
 def test_a_site_with_no_patients_that_missed_the_second_profile_does_not_count_at_its_table(simulated):
     @simulated
     async def _(net):

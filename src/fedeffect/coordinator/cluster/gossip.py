@@ -101,7 +101,8 @@ class Gossip:
     def order(self, study: str) -> list[str]:
         """The turns to drive a study, by rendezvous hashing: a death moves only its share."""
         order = sorted(self.alive(), key=lambda name: hashlib.sha256(f"{study}/{name}".encode()).digest())
-        return sorted(order, key=self.lagging().__contains__)
+        lagging = self.lagging()
+        return sorted(order, key=lambda name: name in lagging or self.health_monitor.is_jammed(name))
 
     def rank(self, study: str) -> int:
         return self.order(study).index(self.name)

@@ -1,12 +1,13 @@
 """Each coordinator's health: its faults, its disk's speed, and its wall clock."""
 
+import math
 from collections.abc import Callable, Collection, Iterator
 from itertools import islice
 from statistics import median_high, median_low
 
 import msgspec
 
-from fedeffect.coordinator.cluster.link_gauge import LinkGauge
+from fedeffect.coordinator.cluster.streams import Streams
 from fedeffect.coordinator.waiting import now
 from fedeffect.identity.pki import BACKDATE
 from fedeffect.ledger import Ledger
@@ -14,8 +15,9 @@ from fedeffect.ledger import Ledger
 SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
 """A disk is slow if a write takes this long, and this many times as long as on another coordinator. Both are
 judgements; journal/coordinator-scale.md measures the rule's gain."""
-SLOW_LINK_S, SLOWER_LINK = 0.5, 4
-"""Likewise for a link, beside the median coordinator's, since one with no sites has no delay at all."""
+NARROW_S, NARROWER = 2.0, 4
+"""The least delay on a link for which its coordinator is tried last, and the multiple of the median link's
+for which it also drives last. Both are judgements."""
 FRESH_S = 2.0  # an older report means no answer; by judgement, several of gossip's beats
 STUCK_S, MOST_STUCK, CAUSE_LENGTH = 5.0, 50, 300
 """A study is stuck once every try at it has failed for so long. A report names so many. Judgements."""
@@ -41,17 +43,15 @@ class HealthMonitor:
         ledger: Ledger,
         calendar: Callable[[], float],
         workers_fault: Callable[[], str | None],
-        link: LinkGauge,
+        streams: Streams,
     ) -> None:
         self._workers_fault = workers_fault
-        self._link = link
+        self._streams = streams
         self._failing: dict[str, tuple[float, float, str]] = {}
         """For each study, the times of the first and last of its failures in a row, and the last cause."""
         self._ledger, self._calendar, self._name = ledger, calendar, ledger.status().name
         self._reports: dict[str, tuple[float, HealthReport]] = {}
         self._failures: dict[str, str] = {}
-        self.narrow: set[str] = set()
-        """Those that lag for their link."""
         self.warning: str | None = None
         """What needs an operator, though this coordinator still works. It follows the coordinator's name."""
 
@@ -66,7 +66,7 @@ class HealthMonitor:
             way = "ahead of" if skew_s > 0 else "behind"
             trouble = f"its clock is {abs(skew_s) / 86_400:,.0f} days {way} the others'"
         report = HealthReport(
-            trouble, fault is not None, status.write_s, own, stuck, self.warning, self._link.worst_s(now())
+            trouble, fault is not None, status.write_s, own, stuck, self.warning, self._streams.worst_s(now())
         )
         self.hear(self._name, report)
         return report
@@ -131,24 +131,27 @@ class HealthMonitor:
                 yield f"Coordinator {name} {report.warning}."
 
     def lagging(self, alive: Collection[str]) -> set[str]:
-        """The coordinators with a fault, or a slow disk or link, which should shed work."""
+        """The coordinators with a fault or a slow disk, which should shed work."""
         reports = {name: report for name, (_, report) in self._reports.items() if name in alive}
         sound = {name: report for name, report in reports.items() if not report.is_faulty}
         if not sound:
             return set()
-        self._compare_links({name: report.link_s for name, (_, report) in self._reports.items()})
-        writes_s = {name: sound[name].write_s for name in sound.keys() - self.narrow or sound}
-        limit_s = max(SLOW_WRITE_S, SLOWER_DISK * min(writes_s.values()))
-        return reports.keys() - {name for name in writes_s if writes_s[name] <= limit_s}
+        narrowest = self.narrowest()  # with no sites, its disk is no measure for the others'
+        writes_s = [report.write_s for name, report in sound.items() if name != narrowest]
+        limit_s = max(SLOW_WRITE_S, SLOWER_DISK * min(writes_s, default=math.inf))
+        return reports.keys() - {name for name, report in sound.items() if report.write_s <= limit_s}
 
-    def _compare_links(self, links_s: dict[str, float]) -> None:
-        """A narrow link stays so while it is worse than the median, which its sites raise by moving."""
-        usual_s = median_high(links_s.values())
-        self.narrow = {
-            name
-            for name, link_s in links_s.items()
-            if link_s > max(SLOW_LINK_S, usual_s if name in self.narrow else SLOWER_LINK * usual_s)
-        }
+    def narrowest(self) -> str | None:
+        """The one whose link has lately been slowest. Sites that have never used it cannot know."""
+        link_s, name = max(((r.link_s, name) for name, (_, r) in self._reports.items()), default=(0.0, ""))
+        return name if link_s > NARROW_S else None
+
+    def is_jammed(self, name: str) -> bool:
+        """Whether its link is much slower than is usual, so that answers should not be sent through it."""
+        if name != self.narrowest():
+            return False
+        links_s = [report.link_s for _, report in self._reports.values()]
+        return max(links_s) > NARROWER * median_high(links_s)
 
     def _reason(self, name: str) -> str | None:
         if name in self._failures:

@@ -8,14 +8,13 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from fedeffect.coordinator import waiting
-from fedeffect.coordinator.cluster.link_gauge import FEWEST_SITES, LinkGauge
+from fedeffect.coordinator.cluster.streams import RETURN_S, Stream, Streams
 from fedeffect.wire.api import BEAT_S, MAX_HOLD_S, PROTOCOL, HeldFor, Trouble
 from fedeffect.wire.site_api import Poll
 
@@ -33,9 +32,9 @@ KEPT_FOR_S = 1.0
 """How long a coordinator's `Account` holds good. It is renewed several times a second."""
 ABANDONED_S = 60.0
 """A site has given up on a call that is this old, so the call is no sign of life."""
-RETURN_S = 3.0
-"""A site polls again as soon as it is answered. One that has not within this long is offline, however slowly
-its network beats (journal/own-slowness.md)."""
+MOVING_BEATS, MOVING_S = 4, 2.0
+"""So many beats and seconds are about twice what a site needs to leave a home that it cannot get through to:
+see `wire/homing.py`."""
 SETTLING_S = 30.0
 """A machine that has taken the lease registers before it polls. Without this time for that, two machines on a
 slow link would take the lease from each other for ever (journal/decision-log.md)."""
@@ -57,8 +56,8 @@ class Workload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     machine: str = ""
     lacking: tuple[str, ...] = ()
     stands_by: bool = False
-    kept_s: float | None = 0.0
-    """How much of the gap before its poll was the site's own doing, unless this was no poll."""
+    number: int = 0
+    """That of the machine's call, if it came on a stream. A jammed link may deliver one after the next."""
     held_for: dict[str, HeldFor] = {}
     beside: tuple[tuple[float, "Workload"], ...] = ()
     """Only between coordinators: the sightings of the site's other machines."""
@@ -95,10 +94,10 @@ class Account(msgspec.Struct, frozen=True, array_like=True):
     """A coordinator's report of its own delays, so that the others do not blame its sites for them."""
 
     lag_s: float
-    """How long a call waits before this coordinator even sees it."""
+    """How long a call waits, on the link or at the port, before this coordinator even sees it."""
     kept_waiting: list[str]
     missing: frozenset[str]
-    """Sites that have not come back since it answered their polls."""
+    """Sites whose streams have closed or fallen silent, while others' work."""
 
 
 Sightings = dict[str, tuple[float, Workload]]
@@ -127,7 +126,6 @@ class Presence:
         self._order: dict[str, int] = {}
         """The position of each site's latest sighting, oldest first."""
         self.position = 0
-        self._polled_at: dict[str, float] = {}
         self._answered: dict[str, float] = {}
         self._slow_at: dict[str, float] = {}
         """When a study last left each site behind."""
@@ -135,22 +133,13 @@ class Presence:
         """For each task of a site that only stuck machines could answer."""
         self._calls: dict[object, tuple[str, float]] = {}
         self._kept: dict[str, float] = {}
-        self._awaited: dict[str, float] = {}
-        """When each site's poll was answered here, oldest first, until it is next heard."""
-        self._given_up: dict[str, float] = {}
-        """The same for sites that then seemed offline. The link may have kept them that long."""
         self._accounts: dict[str, tuple[float, Account]] = {}
         self._missing: frozenset[str] = frozenset()
         self.lag_s = 0.0
         """The slowest coordinator's lag. Whatever a site has sent in the last so many seconds may
         be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
-        self._stalled_at = -math.inf
-        self._elsewhere: set[str] = set()
-        """The sites that another coordinator has heard since this one did."""
-        self.link = LinkGauge(self._elsewhere)
-        self._gaps = LinkGauge(self._elsewhere)
-        """It counts the sites' own delays too. One that most of them share excuses each."""
+        self.streams = Streams()
         self._started = self._first_served = now
         self._deaf = (now, now)
 
@@ -165,17 +154,13 @@ class Presence:
         return min(max(self.size() / SITES_A_BEAT_SECOND, BEAT_S[0]), BEAT_S[1])
 
     @contextmanager
-    def polled(self, site: str, poll: Poll, now: float, kept_s: float = 0.0) -> Iterator[None]:
-        """Wraps the answering of a poll. The site sends no other heartbeat until this ends."""
-        self.hear(site, poll, now, kept_s)
-        self._polled_at[site] = now
+    def polled(self, site: str, poll: Poll, now: float, number: int = 0) -> Iterator[None]:
+        """Wraps the answering of a poll."""
+        self.hear(site, poll, now, number)
         with self.attending(site, now + self.hold_s):
             yield
-        if self._polled_at[site] == now and site not in self._elsewhere:  # or it has polled again
-            self._awaited[site] = waiting.now()
 
-    def hear(self, site: str, poll: Poll, now: float, kept_s: float | None) -> None:
-        """`kept_s` is None if the poll is an old one, and only an answer, or part of one, has come since."""
+    def hear(self, site: str, poll: Poll, now: float, number: int = 0) -> None:
         tasks: dict[str, dict[str, float]] = defaultdict(dict)
         for activity in poll.activity:
             tasks[activity.state][task_name(activity.study, activity.round)] = activity.computed_s
@@ -183,20 +168,19 @@ class Presence:
         held_for = {task_name(a.study, a.round): a.held_for for a in poll.activity if a.held_for}
         queued = len(tasks["queued"])
         told = tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble, poll.node
-        self._elsewhere.discard(site)
-        self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, kept_s, held_for))
+        self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, number, held_for))
+
+    def is_overtaken(self, site: str, machine: str, number: int) -> bool:
+        """Whether a later call of the same machine has been heard."""
+        return any(each.machine == machine and 0 < number < each.number for _, each in self._machines(site))
 
     def _hear(self, site: str, at: float, workload: Workload) -> None:
+        if self.is_overtaken(site, workload.machine, workload.number):
+            return
         others = (each for each in self._machines(site) if each[1].machine != workload.machine)
         latest, *rest = sorted([(at, workload), *others], key=lambda each: -each[0])[:MOST_MACHINES]
         self._heard[site] = latest
         self._beside[site] = [each for each in rest if latest[0] - each[0] < ABANDONED_S]
-        if latest[0] == at and workload.kept_s is not None:
-            gap_s = at - self._given_up.pop(site, -math.inf)
-            if site in self._awaited:
-                self._gaps.note(site, gap_s := max(at - self._awaited.pop(site), 0.0), at)
-            if gap_s < ABANDONED_S:
-                self.link.note(site, max(gap_s - workload.kept_s, 0.0), at)
         self._order.pop(site, None)
         self._order[site] = self.position = self.position + 1
 
@@ -233,36 +217,16 @@ class Presence:
             del self._calls[call]
 
     def account(self, now: float) -> Account:
-        lag_s = max(self.own_lag_s(), self._gaps.delay_s(now), self._stalled_s(now))
-        overdue = [*takewhile(lambda site: now - lag_s - self._awaited[site] >= RETURN_S, self._awaited)]
-        missing = frozenset(site for site in overdue if self._heard[site][0] <= self._awaited[site])
-        for site in overdue:
-            if now - self.lag_s - self._awaited[site] >= self._offline_s:
-                self._given_up[site] = self._awaited.pop(site)  # its silence now tells every coordinator
+        delay_s, silent = self.streams.survey(now, MOVING_BEATS * self.beat_s + MOVING_S)
+        lag_s = max(self.own_lag_s(), delay_s)
+        missing = (each.site for each in silent if self._was_last_heard_on(each))
         kept = {site: None for site, since in self._calls.values() if PROMPT_S < now - since < ABANDONED_S}
-        return Account(lag_s, [*kept, *self._answered_in_stall(now)], missing)
+        return Account(lag_s, [*kept], frozenset(missing))
 
-    def _answered_in_stall(self, now: float) -> list[str]:
-        """These have three beats from their own answers, which may be after the others' excuse has ended."""
-        moving_s = 3 * self.beat_s
-        since, until = max(self._stalled_at, now - moving_s), self._stalled_at + moving_s + RETURN_S
-        return [site for site, at in self._awaited.items() if since < at < until] if since < until else []
-
-    def _stalled_s(self, now: float) -> float:
-        """How long most of this coordinator's sites have been away, which the gauge learns only afterwards.
-
-        It excuses them for the three beats in which they would have moved to another, even once some have.
-        """
-        moving_s = 3 * self.beat_s
-        sites = len({*self._awaited, *(site for site, _ in self._calls.values())})
-        if self._awaited and now - self._stalled_at < moving_s + RETURN_S:
-            return min(now - self._stalled_at, moving_s)
-        if sites < FEWEST_SITES:
-            return 0.0
-        answered_at = next(islice(self._awaited.values(), sites // 2, None), now)
-        if now - answered_at >= RETURN_S:
-            self._stalled_at = answered_at
-        return min(now - answered_at, moving_s)
+    def _was_last_heard_on(self, stream: Stream) -> bool:
+        heard_at, workload = self._heard.get(stream.site, (math.inf, _IDLE))
+        is_same = workload.machine == stream.machine and workload.number <= stream.number
+        return is_same and heard_at < stream.silent_since + PROMPT_S
 
     def take_account(self, coordinator: str, account: Account, now: float) -> None:
         self._kept.update(dict.fromkeys(account.kept_waiting, now))
@@ -299,8 +263,6 @@ class Presence:
         known = [then for then, each in machines if each.machine == workload.machine]
         known += [then for then, _ in machines[MOST_MACHINES - 1 :]]  # or it would be dropped, and yet echo
         if all(at > then for then in known) and not (machines and machines[0][0] - at >= ABANDONED_S):
-            if not machines or at > machines[0][0]:
-                self._elsewhere.add(site)
             self._hear(site, at, workload)
 
     def silent_s(self, site: str, now: float) -> float | None:

@@ -146,11 +146,18 @@ def close(participants: Participants, answers: Mapping[str, Answer]) -> Particip
     return closed
 
 
-def with_unfit(participants: Participants) -> Participants:
-    """Notes the refusals of a closed round that rest on this study's rows, and so hold for good."""
+def with_unfit(round: Round, participants: Participants) -> Participants:
+    """Notes the refusals of a closed round that rest on this study's rows, and so hold for good.
+
+    After Profile, that is known only of a cohort that is too small to count.
+    """
+
+    def holds(refusal: Refusal) -> bool:
+        return _rests_on_rows(refusal) and (round.step == "profile" or refusal.cohort_rows == 0)
+
     return {
         site: replace(each, unfit=refusal)
-        if each.pin and each.answer and (refusal := each.answer.refusal) and _rests_on_rows(refusal)
+        if each.pin and each.answer and (refusal := each.answer.refusal) and holds(refusal)
         else each
         for site, each in participants.items()
     }

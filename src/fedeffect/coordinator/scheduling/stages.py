@@ -183,8 +183,7 @@ class Stages:
                 together = max(active.stage.missed_together, tuple(sorted(missed)), key=share_of)
                 missed.update(active.stage.missed_planning)
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
-                if round.step == "profile":
-                    participants = rounds.with_unfit(participants)
+                participants = rounds.with_unfit(round, participants)
                 opened = await self.opener.open(active, round, participants)
                 plan = self._compute.next(round, files, opened.file)
                 try:

@@ -113,11 +113,11 @@ class SiteService:
         return site_api.Registered(entry=roster.entry(site))
 
     async def poll(
-        self, site: str, poll: site_api.Poll, kept_s: float = 0.0, overtaken: asyncio.Event | None = None
+        self, site: str, poll: site_api.Poll, number: int = 0, overtaken: asyncio.Event | None = None
     ) -> site_api.Work:
         """The site's work, as soon as it is not what the poll has seen, or when its beat is due."""
         presence, began = self._components.presence, now()
-        with presence.polled(site, poll, began, kept_s):
+        with presence.polled(site, poll, began, number):
             work = await self._work(site, poll)
             if self._takes_away(work, poll) or now() - self._ledger_cache.synced_at > IDLE_SYNC_S:
                 with presence.attending(site, now()):

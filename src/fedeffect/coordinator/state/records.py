@@ -153,7 +153,7 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     table: str | None = None
     """Names the registration of the table that its pin stands for."""
     unfit: Refusal | None = None
-    """Why that table cannot contribute, if Profile found so. Score does not ask it."""
+    """Why that table cannot contribute, if an earlier round found so. Score does not ask it."""
     first_score: Answer | None = None
     """Its refusal of the Score round after which the study was planned again."""
 

@@ -182,10 +182,9 @@ class Authoriser:
         elif held.overdue_at < self._gossip.health_monitor.calendar():
             response.force_close()  # so that any HTTP client comes to show a renewed certificate
         if self._gossip.name in self._gossip.lagging():
-            is_narrow = self._gossip.name in self._gossip.health_monitor.narrow
-            response.headers[api.SLOW_HEADER] = "link" if is_narrow else "disk"
-        if narrow := self._gossip.health_monitor.narrow:
-            response.headers[api.NARROW_HEADER] = ",".join(sorted(narrow))
+            response.headers[api.SLOW_HEADER] = "disk"
+        if narrowest := self._gossip.health_monitor.narrowest():
+            response.headers[api.NARROW_HEADER] = narrowest
         if revision := self._book.network.revision:
             response.headers[api.REVISION_HEADER] = str(revision)
         return response

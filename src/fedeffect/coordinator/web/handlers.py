@@ -134,8 +134,7 @@ class Handlers:
 
     async def _poll(self, call: Call) -> site_api.Work:
         """Without a stream, as from a site of an earlier release."""
-        poll = await call.body(site_api.Poll)
-        return await self._sites.poll(call.caller.name, poll, call.query("kept_s", 0.0))
+        return await self._sites.poll(call.caller.name, await call.body(site_api.Poll))
 
     async def stream(self, guard: Guard, call: Call) -> web.WebSocketResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=2 * PIECE_BYTES, timeout=0)
@@ -152,8 +151,6 @@ class Handlers:
 
     async def _carried(self, call: Call, tasks: Collection[site_api.Task]) -> dict[str, bytes]:
         """New tasks bring their requests along, which saves the site a round trip in every round."""
-        if self._components.gossip.name in self._components.gossip.lagging():
-            return {}  # the site is about to move, and will fetch them elsewhere
         requests, room = {}, CARRIED_BYTES
         with suppress(Unavailable, MissingFile, TimeoutError):
             async with asyncio.timeout(CARRYING_S):

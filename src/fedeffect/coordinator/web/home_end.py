@@ -9,7 +9,7 @@ from typing import Protocol
 from aiohttp import web
 from msgspec import DecodeError, msgpack
 
-from fedeffect.coordinator.cluster.presence import RETURN_S
+from fedeffect.coordinator.cluster.streams import Stream
 from fedeffect.coordinator.replica import Coordinator
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.sites import Overtaken, SiteService
@@ -18,10 +18,11 @@ from fedeffect.coordinator.web.call import SILENCE_S, Call, Handler
 from fedeffect.ledger import MissingFile, Unavailable
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.committee import Parcel
-from fedeffect.wire.stream import ANSWERS_AT_ONCE, Ask, Pipe, Reply, Socket, pulse_s
+from fedeffect.wire.stream import ANSWERS_AT_ONCE, LAST, PULSE, Ask, Pipe, Reply, Socket, pulse_s
 
-HEARD_AGAIN_S = 0.5
-"""How often an answer, or part of a message, counts as a heartbeat. It is a judgement."""
+HEARD_AGAIN_S, OVERDUE_S = 0.5, 10.0
+"""How often a frame that is no poll counts as a heartbeat, and for how long pulses do once a poll is due.
+A site whose disk has hung still sends those. Both are judgements."""
 
 Carry = Callable[[Collection[site_api.Task]], Awaitable[dict[str, bytes]]]
 _decode_ask = msgpack.Decoder(Ask).decode
@@ -46,7 +47,8 @@ class HomeEnd:
         self._carry, self._call, self._site = carry, call, call.caller.name
         self._pipe = Pipe(socket, SILENCE_S, self._on_frame)
         self._room = asyncio.Semaphore(ANSWERS_AT_ONCE)
-        self._polled, self._heard_at = asyncio.Event(), now()
+        self._presence, self._stream = coordinator.components.presence, Stream(self._site, self._pipe, now())
+        self._polled, self._polled_at, self._heard_at = asyncio.Event(), now(), now()
         self._ask: Ask | None = None
         self._poll: site_api.Poll | None = None
         self._work: site_api.Work | None = None
@@ -65,20 +67,30 @@ class HomeEnd:
                     if (route := routes.STREAMED.get(ask.route)) is None:
                         raise ConnectionError("that call has no place on a stream")
                     if route is routes.POLL:
-                        self._ask = ask
+                        self._ask, self._polled_at = ask, now()
                         self._polled.set()
                         self._sites.work_changed.wake(self._site)
                     else:
-                        self._on_frame(True)
+                        self._hear_again()
                         await self._room.acquire()
                         tasks.create_task(self._answer(route, ask))
         except* (OSError, DecodeError, Denied):
             pass
+        finally:
+            self._stream.closed_at = now()
 
-    def _on_frame(self, is_no_poll: bool) -> None:
-        if is_no_poll and self._poll and now() > self._heard_at + HEARD_AGAIN_S:
+    def _on_frame(self, kind: int) -> None:
+        stream = self._stream
+        if self._poll and not self._presence.is_overtaken(self._site, stream.machine, stream.number):
+            self._presence.streams.hear(stream, now())
+            is_hung = kind == PULSE and now() > self._polled_at + self._presence.hold_s + OVERDUE_S
+            if kind != LAST and not is_hung:
+                self._hear_again()
+
+    def _hear_again(self) -> None:
+        if self._poll and now() > self._heard_at + HEARD_AGAIN_S:
             self._heard_at = now()
-            self._coordinator.components.presence.hear(self._site, self._poll, now(), None)
+            self._presence.hear(self._site, self._poll, now(), self._stream.number)
 
     async def _answer(self, route: routes.Route, ask: Ask) -> None:
         await self._reply(ask, await self._guard.streamed(route, replace(self._call, ask=ask)))
@@ -112,10 +124,11 @@ class HomeEnd:
 
     async def _answer_poll(self, call: Call) -> site_api.Work | None:
         self._poll, self._heard_at = await call.body(site_api.Poll), now()
+        self._stream.machine = self._poll.node
+        self._stream.number = call.ask.number if call.ask and self._poll.node else 0
+        self._on_frame(LAST)
         try:
-            self._work = await self._sites.poll(
-                self._site, self._poll, call.query("kept_s", 0.0), self._polled
-            )
+            self._work = await self._sites.poll(self._site, self._poll, self._stream.number, self._polled)
         except Overtaken:
             self._work = None
         return self._work
@@ -132,18 +145,15 @@ class HomeEnd:
         await self._reply(ask, response, await self._carry(fresh) if fresh else None)
 
     async def _pulse(self) -> None:
-        """A coordinator that cannot serve sends none, so its sites ask why, and move on.
-
-        Nor may pulses hold a site whose polls cannot get here, as behind others' uploads on a narrow link.
-        """
-        pipe, presence = self._pipe, self._coordinator.components.presence
+        """A coordinator that cannot serve sends none, so its sites ask why, and move on."""
+        pipe, presence = self._pipe, self._presence
         while now() < pipe.heard_at + SILENCE_S:
             period_s = pulse_s(presence.beat_s)
             if (left_s := on_tick(pipe.sent_at + period_s, period_s) - now()) < 0.005:
                 left_s = on_tick(now() + period_s, period_s) - now()
                 with suppress(Unavailable):
                     self._coordinator.network.ping()
-                    await pipe.pulse(is_hearing=now() - pipe.heard_at < RETURN_S)
+                    await pipe.pulse()
             await asyncio.sleep(min(left_s, max(self._guard.standing_s(self._call), 0.005)))
         raise TimeoutError
 
