@@ -45,6 +45,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [nuisance-map](nuisance-map.md) | Which features leave little enough bias at 60M rows? |
 | [term-search](term-search.md) | Why did the search miss large steps, and what finds them in half the time? |
 | [shared-network](shared-network.md) | What follows a shape that no product of terms can? |
+| [optional-stages](optional-stages.md) | Does each optional stage of the learner still gain anything? |
 | [nuisance-fit](nuisance-fit.md) | How are the models fitted in few rounds, when a site may be corrupt? |
 | [bias-allowance](bias-allowance.md) | Can the bias that is left be measured, and how does an interval allow for the rest? |
 | [sharp-intervals](sharp-intervals.md) | Can the expected bias be taken out, so that intervals narrow? |
@@ -54,6 +55,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [transfer-model](transfer-model.md) | Who borrows from whom? |
 | [restraint](restraint.md) | How far may small sites borrow, if only they differ? |
 | [discordant-sites](discordant-sites.md) | How is a corrupt site found, beside others and at any size? |
+| [one-judge](one-judge.md) | Where is it decided which sites to trust? And how much code is dead? |
 | [profile-intervals](profile-intervals.md) | How wide is one patient's interval when the basis may miss the truth? |
 | [fourier-effects](fourier-effects.md) | How do 512 Fourier features give effects for kinds of patients? |
 | [fourier-models](fourier-models.md) | How are 4,000 features fitted from pooled sums? |
