@@ -125,3 +125,8 @@ Release 0.6.0 and commit `e4b13a21` took turns on 32 idle cores, three times eac
 | A site of 1M patients from cold files, on four cores | 22.4, 21.6, 23.2; 44 to 48 | 20.8, 23.8, 22.7; 30 to 35 | The script's 6.5 to 7.1 |
 
 So a cold study computes a quarter less and takes as long, since it keeps only 1.45 of its four cores busy.
+
+## The screen and the flat week
+
+Two of the round's goals have never been run at full size. Where does the time go in a screen of 231 pairs by 130 outcomes, at 40 hospitals and 60M patients: in the links, the largest site or the coordinators?
+And does the flat week's tail, which was 483 s in 0.5.0, survive the new scheduler? Neither fits one machine, for the reasons above. The first needs the OMOP network of 14 machines, and the second that of 12. Half an hour of each should show the bottleneck.
