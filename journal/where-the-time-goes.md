@@ -130,3 +130,26 @@ So a cold study computes a quarter less and takes as long, since it keeps only 1
 
 Two of the round's goals have never been run at full size. Where does the time go in a screen of 231 pairs by 130 outcomes, at 40 hospitals and 60M patients: in the links, the largest site or the coordinators?
 And does the flat week's tail, which was 483 s in 0.5.0, survive the new scheduler? Neither fits one machine, for the reasons above. The first needs the OMOP network of 14 machines, and the second that of 12. Half an hour of each should show the bottleneck.
+
+This is commit `a756f3ee`, one run of each. We stopped the screen after 14 minutes, with 25 of its pairs and both of the other analysts' studies published. The flat week had its first 25 minutes of arrivals, with three sites down, two slow and a coordinator killed.
+
+| | The screen | The flat week, at 12M rows |
+|---|--:|--:|
+| Studies | 27 | 85 of 89 |
+| **Took** | **About 2.1 hours, at its pace** | **213 s at the median (30-609)**; beyond the rule 57, and 481 at the 95th percentile |
+| **The limit** | **24 minutes**, for 55 GB on 300 Mbit/s | **1.2 s**, for 27 MB and 12 round trips; or the rule's wait |
+| Rounds; MB sent up, for a study | 24; 237 | 11.5; 27 |
+| *Mean s until: half; 90%; last; waits no more; next stage* | | |
+| Profile, with compiling | 10; 48; 117; 125; 125 | 0.7; 2.7; 7.8; 9.6; 9.9 |
+| Learn | 23; 58; 147; 158; 172 | 5.0; 10; 16; 19; 21 |
+| Census | 0.9; 1.8; 6.2; 6.3; 6.8 | 0.4; 0.8; 3.3; 4.3; 4.7 |
+| Score | 4.3; 8.9; 21; 21; 23 | 0.9; 10; 210; 212; 213 |
+| One site's answer to one round, s: typical; slowest 1% | 0.9; 27 | 0.4; 12 |
+| An analyst's read, ms: typical; slowest 1% | Not measured | 12; 79 |
+| *Sites' time up to the 90%* | | |
+| Computing; sending | 12%; 6% | 19%; 5% |
+| Waiting for other sites; for the request; behind other work | 57%; 4%; 20% | 65%; 10%; 1% |
+| *Why the last was last* | Behind other pairs, for 77% of the tail | The largest site was nine times slow for 560 s, and two others were down about as long |
+
+- **The screen is the largest site's queue, on a machine that is mostly idle.** That site used 1.5 of its eight cores, and computed each pair's Profile for about 43 s. It has 15 s a pair if the screen is to end in an hour. We had expected the links to be the limit.
+- **The flat week's tail is as long as in 0.5.0, and its median is worse,** at 57 s for 12.5. Virtual time had not shown that either. All 85 bundles audited, 83 intervals held the truth, and none of 271,966 reads was stale or wrong. One healthy site was absent from one first version.
