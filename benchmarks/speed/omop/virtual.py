@@ -49,11 +49,12 @@ from tests.simulation.loop import now
 from tests.simulation.world import simulate
 
 SITES, STUDIES, OFFLINE, SLOW = 40, 40, 3, 2
-SPARSE_ROUNDS = 12
-STEPS = ("profile", *["sparse"] * SPARSE_ROUNDS, "propose", *["fit"] * 9, "census", "score")
-SLICE_S, CLOSING_S, END_S = 0.25, 0.25, 9000
-SHARED_PACE = 0.72  # of each of two tasks that compute at once
-MEASURED_ROWS, MEASURED_FLAT_ROWS = 61_000, 1_060_000
+SPARSE = ("count",) * 2 + ("sparse",) * 8
+STEPS = ("profile", *SPARSE, "propose", *["fit"] * 6, "census", "score")
+SLICE_S, END_S = 0.25, 9000
+SHARED_PACE = 0.58  # of each of two tasks that compute at once
+SLOWEST_MACHINE = 1.8  # times the fastest's seconds. The largest site has it, as it had on real machines
+MEASURED_FLAT_ROWS = 1_060_000
 FLAT_STEPS = ("profile", "propose", *["fit"] * 10, "census", "score")
 FLAT_STUDIES, FLAT_SCALE = 200, 0.2
 
@@ -72,14 +73,21 @@ class Hour:
     arrivals: list[Arrival]
     steps: Sequence[str]
     cost_s: Callable[[str, int, int], float]
-    """Of a step, at a healthy site with so many rows in the cohort, and people in its tables."""
+    """Of a step, on the fastest machine, with so many rows in the cohort and people in the tables."""
+    panels: dict[str, int]
+    """The steps that ask only so many of the largest sites."""
+    link_s: float
+    """For a request to come and its answer to go."""
+    closing_s: float
 
 
-def omop_hour(seed: int) -> Hour:
+def omop_hour(compiling: float, seed: int) -> Hour:
     people = {site.name: site.patients for site in network(1, SITES, 0).sites}
     studies = (each for each in traffic.week(STUDIES, STUDIES, seed) if each.kind == "study")
     arrivals = [Arrival(s.at_s, s.analyst, s.coverage, cohort_of(s.question, people)) for s in studies]
-    return Hour(people, arrivals, STEPS, omop_cost_s)
+    return Hour(
+        people, arrivals, STEPS, partial(omop_cost_s, compiling), {"propose": 3, "fit": 20}, 0.5, 0.55
+    )
 
 
 def flat_hour(seed: int) -> Hour:
@@ -98,7 +106,7 @@ def flat_hour(seed: int) -> Hour:
         Arrival(each.at_s, each.analyst, each.changes.get("coverage"), rows(studies[each.study].cohort))
         for each in flat.week(world, FLAT_STUDIES, 3600, 300, seed)
     ]
-    return Hour(people, arrivals, FLAT_STEPS, flat_cost_s)
+    return Hour(people, arrivals, FLAT_STEPS, flat_cost_s, {"propose": 3}, 0.0, 0.25)
 
 
 def flat_cost_s(step: str, rows: int, people: int) -> float:
@@ -114,24 +122,26 @@ def flat_cost_s(step: str, rows: int, people: int) -> float:
     }[step]
 
 
-def omop_cost_s(step: str, rows: int, people: int) -> float:
-    size = rows / MEASURED_ROWS
+def omop_cost_s(compiling: float, step: str, rows: int, people: int) -> float:
+    """From the logs of an hour on separate machines: journal/a-slow-sites-work.md."""
+    size = rows / 1e5
     return {
-        "compile": 1 + people / 8e6 * 5 + rows / 113e3 * 5,
-        "profile": 0.15 + rows / 1e5,
-        "sparse": (0.06 + 0.3 * size) / 1.3,
-        "own steps": 0.1 + 1.5 * size,
-        "propose": 0.3 + 0.4 * min(rows, 3e5) / MEASURED_ROWS,
-        "fit": 0.05 + 0.15 * min(rows, 6e4) / MEASURED_ROWS,
-        "census": (0.25 + 1.3 * size) / 1.5,
-        "score": (1 + 11.5 * size) / (2.5 if people >= 1e6 else 1.4),
+        "compile": compiling * (1.5 * people / 1e6 + 4.5 * size),
+        "profile": 1.3,
+        "count": 0.1 + 0.7 * size,
+        "sparse": 0.07 + 0.33 * size,
+        "own steps": 0.3 + 3.5 * size,
+        "propose": 0.3 + min(size, 2),
+        "fit": 0.12 + 0.1 * min(size, 1),
+        "census": 0.2 + 0.7 * size,
+        "score": 1.1 + 4 * size,
     }[step]
 
 
 class Compute(toy.ToyCompute):
-    def __init__(self, ledger, steps, misfit):
-        super().__init__(ledger, CLOSING_S)
-        self._steps, self._misfit = steps, misfit
+    def __init__(self, ledger, hour, misfit):
+        super().__init__(ledger, hour.closing_s)
+        self._hour, self._misfit = hour, misfit
 
     async def first(self, question, registered=None, dry_run=False, analyst=""):
         return EncodedStep("profile", canonical_json([question]), b"[0, []]", None, False)
@@ -141,12 +151,11 @@ class Compute(toy.ToyCompute):
         at, largest = json.loads(await self._ledger.read_file(round.memo))
         if at == 0:
             read = await self._read(summaries)
-            largest = sorted(read, key=lambda site: -read[site]["rows"])[:3]
-        step = self._steps[at + 1]
+            largest = sorted(read, key=lambda site: -read[site]["rows"])
+        step = self._hour.steps[at + 1]
+        asked = tuple(largest[: self._hour.panels[step]]) if step in self._hour.panels else None
         request, memo = canonical_json([round.request, sorted(summaries)]), canonical_json([at + 1, largest])
-        return EncodedStep(
-            step, request, memo, tuple(largest) if step == "propose" else None, step == "score"
-        )
+        return EncodedStep(step, request, memo, asked, step == "score")
 
     async def misfits(self, round, summaries, opening, estimate, missed):
         rows = {site: each["rows"] for site, each in (await self._read(summaries)).items()}
@@ -156,9 +165,9 @@ class Compute(toy.ToyCompute):
 class Site(toy.ToySite):
     """It runs at `pace`, which is 0 while it is down. A study's title is its place among the arrivals."""
 
-    def __init__(self, world, name, hour):
+    def __init__(self, world, name, hour, slowness):
         super().__init__(world, name, hour.people[name])
-        self.hour, self.pace = hour, 1.0
+        self.hour, self.pace, self._slowness = hour, 1.0, slowness
         self.scored = {}
         """When it began each study's Score, and when it ended."""
         self._scheduler, self._in_hand, self._running = Scheduler(), [], set()
@@ -166,6 +175,9 @@ class Site(toy.ToySite):
 
     def start(self):
         self._spawn(self._poll())
+
+    def cost_s(self, step, rows):
+        return self._slowness * self.hour.cost_s(step, rows, self.rows)
 
     def _spawn(self, work):
         self._running.add(task := asyncio.create_task(work))
@@ -196,19 +208,17 @@ class Site(toy.ToySite):
 
     def _preparing_s(self, task, rows):
         """What is left of the work that all of a study's later tasks share."""
-        left_s = self._to_prepare_s.setdefault(task.study, self.hour.cost_s("compile", rows, self.rows))
-        is_late = self._sparse_rounds.get(task.study, 0) < SPARSE_ROUNDS
-        if is_late and task.step not in ("profile", "sparse") and task.study not in self._has_own_steps:
+        left_s = self._to_prepare_s.setdefault(task.study, self.cost_s("compile", rows))
+        is_late = self._sparse_rounds.get(task.study, 0) < len(SPARSE)
+        if is_late and task.step not in ("profile", *SPARSE) and task.study not in self._has_own_steps:
             self._has_own_steps.add(task.study)
-            left_s += self.hour.cost_s("own steps", rows, self.rows)
+            left_s += self.cost_s("own steps", rows)
         return left_s
 
     async def _do(self, job):
         task = job.task
         rows = self.hour.arrivals[int(task.title)].rows[self.name]
-        own_s = (
-            0.03 if (task.study, task.request) in self._kept else self.hour.cost_s(task.step, rows, self.rows)
-        )
+        own_s = 0.03 if (task.study, task.request) in self._kept else self.cost_s(task.step, rows)
         left_s = own_s + self._preparing_s(task, rows)
         while left_s > 1e-6 and (job.wanted or (job.prepares and left_s > own_s)):
             job.paused = job.must_pause(self._in_hand, now())
@@ -228,7 +238,9 @@ class Site(toy.ToySite):
         if job.wanted:
             self.scored[task.study] = (job.began_at, now()) if task.final else (0, 0)
             self._kept.add((task.study, task.request))
-            self._sparse_rounds[task.study] = self._sparse_rounds.get(task.study, 0) + (task.step == "sparse")
+            self._sparse_rounds[task.study] = self._sparse_rounds.get(task.study, 0) + (task.step in SPARSE)
+            await asyncio.sleep(self.hour.link_s)
+            await self._thawed()
             await self._send(task, toy.summary_of(self.name, task.request, rows), coarse_s(seconds))
             self._scheduler.put_back(job, "answered", now())
 
@@ -288,12 +300,10 @@ class Alone:
 
     schedule: Schedule
     rows: dict[str, int]
-    cost_s: Callable[[str, int, int], float]
+    sites: dict[str, Site]
 
     def down_for_s(self, site, at_s):
-        left_s = sum(
-            self.cost_s(step, self.rows[site], self.schedule.rows[site]) for step in ("compile", "score")
-        )
+        left_s = sum(self.sites[site].cost_s(step, self.rows[site]) for step in ("compile", "score"))
         time = at_s
         for spell in self.schedule.troubles(site, at_s, math.inf):
             start_s = max(spell.start_s, time)
@@ -321,12 +331,10 @@ async def follow(world, schedule, sites, began, number, arrival):
     assert found.latest.state in ("published", "pending"), found.latest.reason
     outcome = Outcome(number, 0, study, arrival.at_s, rule, [])
     cohorts = {site: (size, 0) for site, size in rows.items()}
-    forced, floor = (
-        forced_s(each, outcome, cohorts) for each in (schedule, Alone(schedule, rows, sites[0].hour.cost_s))
-    )
+    forced, floor = (forced_s(each, outcome, cohorts) for each in (schedule, Alone(schedule, rows, sites)))
     stages = records.stages_of(await analyst.call(lambda c: c.components.ledger_cache.sync()), study)
     firsts = {each.round.step: each.age_s for each in reversed(stages) if each.round}
-    last, at_s = max(sites, key=lambda site: site.scored.get(study, (0, 0))[1]), began + arrival.at_s
+    last, at_s = max(sites.values(), key=lambda site: site.scored.get(study, (0, 0))[1]), began + arrival.at_s
     spells = schedule.troubles(last.name, arrival.at_s, arrival.at_s + waited_s)
     timeline = [f"{step} {age_s:.0f}" for step, age_s in reversed(firsts.items())]
     timeline.append("{} from {:.0f} to {:.0f}".format(last.name, *np.array(last.scored[study]) - at_s))
@@ -358,14 +366,17 @@ async def live(waits, hour, seed, misfit, world):
             s: replace(participants[s], rows=int(1.02 * rows[s]), table_rows=people[s]) for s in sites
         }
 
-    toy.install(world, compute=partial(Compute, steps=hour.steps, misfit=misfit))
+    toy.install(world, compute=partial(Compute, hour=hour, misfit=misfit))
     world.boot_all()
     await world.all_serving(10)
-    sites = [Site(world, name, hour) for name in people]
-    for site in sites:
+    draws = random.Random(seed)
+    machines = {name: draws.uniform(1, SLOWEST_MACHINE) for name in people}
+    machines[max(people, key=people.__getitem__)] = SLOWEST_MACHINE
+    sites = {name: Site(world, name, hour, machines[name]) for name in people}
+    for site in sites.values():
         await site.register()
         site.start()
-    troubles = [asyncio.create_task(site.suffer(schedule.spells[site.name], now() + 10)) for site in sites]
+    troubles = [asyncio.create_task(sites[name].suffer(schedule.spells[name], now() + 10)) for name in sites]
     await asyncio.sleep(10)
     with mock.patch.object(Roster, "bounding", bounding):
         studies = enumerate(hour.arrivals)
@@ -402,10 +413,11 @@ def report(name: str, waits: list[Waited], goal_s: float) -> None:
 @click.command(help=__doc__)
 @click.argument("seeds", type=int, nargs=-1, required=True)
 @click.option("--flat", "is_flat", is_flag=True, help="An hour of 200 studies of 12M rows.")
+@click.option("--compiling", default=1.0, help="Multiplies the time that an OMOP cohort takes to compile.")
 @click.option("--misfit", default=0.5, help="Release 0.6.0 planned again from 0.05.")
 @click.option("--over", default=math.inf, help="List the studies that waited so long beyond their rule.")
-def main(seeds: tuple[int, ...], is_flat: bool, misfit: float, over: float) -> None:
-    everyone, (hour_of, goal_s) = [], (flat_hour, 60) if is_flat else (omop_hour, 150)
+def main(seeds: tuple[int, ...], is_flat: bool, compiling: float, misfit: float, over: float) -> None:
+    everyone, (hour_of, goal_s) = [], (flat_hour, 60) if is_flat else (partial(omop_hour, compiling), 150)
     with ProcessPoolExecutor(min(len(seeds), len(os.sched_getaffinity(0)))) as pool:
         for seed, waits in zip(seeds, pool.map(partial(run, hour_of, misfit), seeds), strict=True):
             report(f"seed {seed}", waits, goal_s)
