@@ -224,4 +224,30 @@ def test_slow_sites_that_have_answered_do_not_lengthen_a_hurried_round():
     for site, rows in [*sizes.items()][:-1]:
         paces[0].summarised(site, rows / 1000, 0)
         paces[1].summarised(site, rows / 1000 * (5 if site in ("s5", "s11") else 1), 0)
-    assert paces[0].hurried_s() == paces[1].hurried_s() == pytest.approx(1 + 1.5 * 12.25)
+    for pace in paces:
+        pace.seconds["s12"] = 30
+        assert pace.overrun_s("s12") == pytest.approx(30 - 1.5 * 12.25)
+
+
+@pytest.mark.parametrize(("took_s", "missed"), [(0.9, ("away",)), (1.6, ("away", "x"))])
+def test_a_hurried_plan_adds_up_what_a_site_costs_it_in_short_rounds(simulated, monkeypatch, took_s, missed):
+    monkeypatch.setattr(toy, "STEPS", MANY_STEPS)
+
+    @simulated(replicas=1)
+    async def _(net):
+        names = [*PEERS, "away", "x"]
+        await net.start({name: {"rows": 1000, "took_s": took_s if name == "x" else 0.5} for name in names})
+        net.sites["away"].stop()
+        study = await net.analyst.submit("k")
+        status = await net.analyst.until(study, lambda status: status.progress.step == "score")
+        assert status.missed_planning == missed
+
+
+def test_score_is_spare_at_a_straggler_once_the_others_meet_the_rule(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(FIVE | {"slow": {"rows": 1000, "took_s": 999}})
+        study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 60})
+        await net.analyst.until(study, lambda status: status.progress.step == "score", within_s=50)
+        await asyncio.sleep(3)
+        assert [(task.final, task.need) for task in net.sites["slow"].tasks] == [(True, "spare")]

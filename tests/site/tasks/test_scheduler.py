@@ -224,10 +224,50 @@ def test_no_thread_is_idle_while_two_analysts_share_a_site():
     assert sum(run_for(scheduler, in_hand, 11, 211, 2).values()) == 400
 
 
-@pytest.mark.xfail(strict=True, reason="a paused task keeps its memory, so a large one is never paused")
 def test_a_long_task_that_needs_most_of_the_memory_gives_way_to_another_analyst():
     scheduler, in_hand = Scheduler(), []
     scheduler.update([task("large")], 0)
     run_for(scheduler, in_hand, 0, 600, 1)
     scheduler.update([task("large"), task("small", "bob")], 600)
     assert scheduler.take(600, in_hand, 1, has_room=False) or not in_hand[0].wanted
+
+
+def test_a_cohort_that_is_compiling_has_the_need_of_its_studys_next_task():
+    scheduler = Scheduler()
+    scheduler.update([task("spared"), task("needed", "bob")], 0)
+    in_hand = [first := scheduler.take(0), scheduler.take(0, [first])]
+    scores = [task("spared", final=True, late=True), task("needed", "bob", final=True, need="blocking")]
+    scheduler.update([replace(each, round=20) for each in scores], 0)
+    assert [(job.is_blocking, job.must_pause(in_hand, 0)) for job in in_hand] == [
+        (False, True),
+        (True, False),
+    ]
+
+
+def test_a_short_round_does_not_wait_for_the_same_analysts_long_tasks():
+    scheduler, in_hand, long = Scheduler(), [], [task(f"a{i}") for i in range(3)]
+    scheduler.update(long, 0)
+    run_for(scheduler, in_hand, 0, 10, 2)
+    scheduler.update([*long, replace(task("fitting"), step="learn")], 10)
+    assert scheduler.take(10, in_hand).task.study == "fitting"
+
+
+def test_a_study_that_waits_for_a_slow_site_alone_pauses_one_that_does_not_whoever_had_more_time():
+    scheduler, in_hand = Scheduler(), []
+    listed = [task(study, final=True, need="blocking") for study in ("first", "second")]
+    scheduler.update(listed, 0)
+    finish(scheduler, 60)
+    listed[1:] = [replace(listed[1], need="spare"), task("b", "bob", final=True)]
+    scheduler.update(listed, 0)
+    assert run_for(scheduler, in_hand, 0, 10, 2) == {"bob": 10}
+    scheduler.update([listed[0], replace(listed[1], need="blocking"), listed[2]], 10)
+    assert run_for(scheduler, in_hand, 10, 20, 2) == {"ann": 10, "bob": 0}
+
+
+def test_a_pending_studys_spare_work_pauses_a_published_ones():
+    scheduler, late = Scheduler(), task("published", late=True, final=True)
+    scheduler.update([late], 0)
+    in_hand = [scheduler.take(0)]
+    scheduler.update([late, task("pending", need="spare", final=True)], 0)
+    in_hand.append(scheduler.take(0, in_hand))
+    assert [job.must_pause(in_hand, 0) for job in in_hand] == [True, False]

@@ -7,13 +7,13 @@ rests on them. journal/one-scheduler.md has their trials in virtual time.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple, Protocol
 
 from fedeffect.coordinator.cluster.presence import Presence
 from fedeffect.coordinator.scheduling import admission, rounds
 from fedeffect.coordinator.scheduling.agenda import Agenda
-from fedeffect.coordinator.scheduling.stragglers import BRIEF_S, LEAST_PATIENCE_S, UNABLE
+from fedeffect.coordinator.scheduling.stragglers import LEAST_PATIENCE_S, UNABLE
 from fedeffect.coordinator.settings import Settings
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.answer_store import AnswerEntry, RoundKey
@@ -194,8 +194,8 @@ class Scheduler:
             active.revises or now < active.deadline or not active.can_spare(owed)
         ):
             return True
-        self._hurry(active, now)
         silent = sorted(active.silent, reverse=True)  # the last to be told is likely to answer last
+        self._hurry(active, (site for site in silent if self._may_answer(active, site)), now)
         sites = (site for site in silent if self._may_answer(active, site))
         active.awaited = active.stragglers.awaited(sites, active.can_spare, self._presence, now)
         if (
@@ -209,22 +209,22 @@ class Scheduler:
         patience_s = LEAST_PATIENCE_S + self._presence.lag_s
         return bool(active.awaited) and now < max(active.deadline, active.met_at + patience_s)
 
-    def _hurry(self, active: ActiveStudy, now: float) -> None:
+    def _hurry(self, active: ActiveStudy, silent: Iterable[str], now: float) -> None:
         """A first plan that goes without some site anyway has less patience with the others.
 
         Its digest is its own in any case, and each second before Score is one in which a site can fail.
         """
-        stragglers, pace = active.stragglers, active.stragglers.pace
-        if pace.step in ("census", "score") or active.submitted.dry_run or active.stage.plans > 1:
+        stragglers, missed = active.stragglers, active.stage.missed_planning
+        if stragglers.pace.step == "score" or active.submitted.dry_run or active.stage.plans > 1:
             return
-        if now < pace.opened_at + BRIEF_S or now < pace.opened_at + pace.hurried_s():
-            return
-        unable = (site for site in active.silent if not self._is_able(active, site, now))
-        if lacking := {*active.stage.missed_planning, *stragglers.left_behind, *unable}:
-            for site in stragglers.overdue(active.silent, self._presence, now):
-                if rounds.share_of(lacking | {site}, active.participants) <= MOST_HURRIED:
-                    lacking.add(site)
-                    stragglers.leave(site, self._presence, now)
+        overdue = stragglers.overdue(silent, self._presence, now)
+        lacking = {*missed, *stragglers.left_behind, *active.silent.difference(overdue)} if overdue else set()
+        for site in sorted(overdue) if lacking else ():
+            if stragglers.pace.step == "census" and not (site in missed or active.can_spare([site])):
+                continue  # its work there is most of Score's, and its counts fix the plan
+            if rounds.share_of(lacking | {site}, active.participants) <= MOST_HURRIED:
+                lacking.add(site)
+                stragglers.leave(site, self._presence, now)
 
     def _is_able(self, active: ActiveStudy, site: str, now: float) -> bool:
         return self._presence.doing(site, active.stragglers.pace.task, now) not in UNABLE

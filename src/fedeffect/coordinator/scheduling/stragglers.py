@@ -11,7 +11,7 @@ import logging
 import math
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from statistics import median_low
 
 from fedeffect.coordinator.cluster.presence import Presence
@@ -40,8 +40,9 @@ AILING_S = 8.0
 """Any site may ail by at most this. One that another study has lately left behind starts with so much."""
 STALLED_S = 30.0
 """A task that is queued or on its way is given up when neither its site nor its round moves for this long."""
-HURRIED_AT = 1.5
-"""A plan that lacks a site anyway gives each other this multiple of what the largest should need."""
+HURRIED_AT, HURRIED_FOR_SIZE = 1.5, 2.5
+"""A plan that lacks a site anyway gives each other the lesser of these multiples, of what the largest should
+need and of what its own size should. Over all of the plan's rounds it may pass that by `BRIEF_S`."""
 UNABLE = ("offline", "stuck", "held")
 
 
@@ -68,7 +69,7 @@ class RoundPace:
         """How long the round has stood still while each silent site computed another study's task."""
         self.queued_s: dict[str, float] = {}
         """How long it has waited behind other tasks, at each site that was lately slow."""
-        self._hurried_s: float | None = None
+        self._line: tuple[float, float, int] | None = None
         self.step, self._rows = step, rows
         self._bulk_rows = BULK * sum(rows.values())
         self._answered: list[tuple[float, int]] = []
@@ -79,15 +80,20 @@ class RoundPace:
         self.elsewhere_s.pop(site, None)
         insort(self._answered, (computed_s, self._rows[site]))
         self.moved_at = now
-        self._keeping_up = self._hurried_s = None
+        self._keeping_up = self._line = None
 
-    def hurried_s(self) -> float:
-        """The longest that a plan which lacks a site lets another take. Slow sites that have answered do not
-        lengthen it, as they do the pace."""
-        if self._hurried_s is None and self._is_half_done:
-            fixed_s, a_row_s = line_through([(rows, s + SECONDS_STEP) for s, rows in self._answered])
-            self._hurried_s = BRIEF_S + HURRIED_AT * (fixed_s + a_row_s * max(self._rows.values()))
-        return self._hurried_s or math.inf
+    def overrun_s(self, site: str) -> float:
+        """Its time beyond what a hurried plan gives it. Slow sites that have answered do not lengthen that,
+        as they do the pace."""
+        own_s = self.seconds.get(site, 0.0) + self.queued_s.get(site, 0.0)
+        if own_s <= 2 * SECONDS_STEP or not self._is_half_done:
+            return 0.0
+        if self._line is None:
+            points = [(rows, seconds + SECONDS_STEP) for seconds, rows in self._answered]
+            self._line = *line_through(points), max(self._rows.values())
+        fixed_s, a_row_s, most = self._line
+        allowed_s = HURRIED_FOR_SIZE * (fixed_s + a_row_s * self._rows[site])
+        return max(own_s - min(allowed_s, HURRIED_AT * (fixed_s + a_row_s * most)), 0.0)
 
     def is_bulk(self, site: str) -> bool:
         return self._rows[site] >= self._bulk_rows
@@ -147,24 +153,28 @@ class Stragglers:
         self._half_wait_s = wait_s / 2
         self._lag_s: dict[str, float] = defaultdict(float)
         self._ailing_s: dict[str, float] = defaultdict(float)
+        self._overrun_s: dict[str, float] = defaultdict(float)
 
     def next_round(self, pace: RoundPace) -> None:
         for site in filter(self.pace.lag_s, self.pace.seconds):
             self._lag_s[site] += self.pace.lag_s(site)
             self._ailing_s[site] += self.pace.ailing_s(site)
+        for site in filter(self.pace.overrun_s, self.pace.seconds):
+            self._overrun_s[site] += self.pace.overrun_s(site)
         self.pace = pace
 
     def has_kept_up(self, site: str) -> bool:
         return not (site in self.left_behind or site in self._lag_s or self.pace.lag_s(site))
 
-    def overdue(self, sites: Iterable[str], presence: Presence, now: float) -> Iterator[str]:
-        """The working ones that have had the round's `hurried_s`."""
-        pace = self.pace
-        for site in sorted({*sites} - self.left_behind):
-            if self._is_working(site, presence, now):
-                computed_s = presence.workload(site, pace.task).computing.get(pace.task, 0.0)
-                if pace.queued_s.get(site, 0.0) + computed_s > pace.hurried_s():
-                    yield site
+    def overdue(self, sites: Iterable[str], presence: Presence, now: float) -> list[str]:
+        """The working ones, if a hurried plan has given every one of them its time."""
+        found = []
+        for site in sites:
+            if site not in self.left_behind and self._is_working(site, presence, now):
+                if self._overrun_s.get(site, 0.0) + self.pace.overrun_s(site) <= BRIEF_S:
+                    return []
+                found.append(site)
+        return found
 
     def awaited(
         self, silent: Iterable[str], can_spare: Callable[[set[str]], bool], presence: Presence, now: float

@@ -12,16 +12,20 @@ within each need the rounds that shape the models, which are short and hold up e
 which no pending study waits for, runs only while there is nothing else, and pauses when something comes.
 A backlog of studies that wait for this site alone goes smallest first, so that the fewest wait long.
 
-A long task is charged as it goes, and pauses for any analyst who has had less time. But Score runs to its
-end before another of like size, since taking turns would make them all finish last.
+A long task is charged as it goes. It pauses for a study that waits for this site alone, and for any analyst
+who has had less time. But Score runs to its end before another of like size, since taking turns would make
+them all finish last. A short round never waits for a long task's thread.
 
 journal/site-scheduling.md compares these rules with others. The constants' values are judgements.
 """
 
+import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
 
 from fedeffect.site.tasks.stopwatch import Stopwatch
 from fedeffect.wire.api import MAX_TASKS, HeldFor, Trouble
@@ -32,12 +36,15 @@ TASK_THREADS = 2
 """Tasks that compute at once. Each has serial stretches, so one alone leaves a second core partly idle."""
 MOST_IN_HAND = TASK_THREADS + 2
 """The most tasks that have begun and not ended, paused ones included."""
-LAG_S = 3.0
-"""How far need may put one analyst's time ahead of another's: about one large task."""
+LAG_S, LAG_SCORES = 3.0, 2
+"""How far need may put one analyst's time ahead of another's: so long, or so many times the last Score."""
 LONG_S = 3.0
 """A task that has computed for less is about to end, as most do, and is not paused for another analyst."""
 SMALLER, ENDLESS_S = 4, 300.0
 """Score does pause for another analyst's that has so many times fewer rows, or once it has run so long."""
+CROWDING_S = 30.0
+"""Tasks that leave no memory for another keep it out for so long. Then it begins, though they may lose their
+work to it. That happens only once, since they start again alone."""
 UNLISTED_S = 30.0
 """A study that has had no task here for longer may have ended. Some rounds ask only a few sites."""
 SPARE_WAIT_S = 300.0
@@ -110,19 +117,28 @@ class Job:
 
     @property
     def is_spare(self) -> bool:
-        return (self.task.late or self.task.need == "spare") and self.wanted and not self.overdue
+        return (self.task.late or self.task.need == "spare") and not self.overdue
 
     @property
     def is_blocking(self) -> bool:
         return self.task.need == "blocking"
 
     @property
-    def urgency(self) -> tuple[bool, bool, int]:
+    def is_short(self) -> bool:
+        return not self.task.final and self.task.step != "profile"
+
+    @property
+    def urgency(self) -> tuple[bool, bool, bool, int]:
         """The lowest goes first."""
-        return not self.is_blocking, self.task.final, self.task.rows if self.is_blocking else 0
+        return (
+            self.is_spare and self.task.late,
+            not self.is_blocking,
+            self.task.final,
+            self.task.rows if self.is_blocking else 0,
+        )
 
     def gives_way_to(self, other: "Job", now: float) -> bool:
-        """Whether it may pause for another analyst's task."""
+        """Whether it may pause for the other."""
         if not (self.task.final and other.task.final) or self.stopwatch.seconds(now) >= ENDLESS_S:
             return True
         return SMALLER * other.task.rows < self.task.rows or (other.is_blocking and not self.is_blocking)
@@ -137,7 +153,7 @@ class Job:
 
 def by_precedence(in_hand: Iterable[Job]) -> list[Job]:
     """The tasks in the order that they began, then those that yield, and spare ones last."""
-    return sorted(in_hand, key=lambda job: (job.is_spare, job.yields))
+    return sorted(in_hand, key=lambda job: (job.is_spare, job.is_spare and job.task.late, job.yields))
 
 
 class _Lead(NamedTuple):
@@ -154,6 +170,7 @@ class Scheduler:
     _tags: dict[str, float] = field(default_factory=dict)
     _leads: dict[str, _Lead] = field(default_factory=dict)
     _turn: float = 0.0
+    _lag_s: float = LAG_S
     _probe_at: float = 0.0
     _spare_done_at: float = 0.0
     _decisions: str = ""
@@ -185,9 +202,11 @@ class Scheduler:
                 job.state = "queued"
         for job in before.values():
             job.wanted, self._closed[job] = False, asked_at
-        listed = {job.task.study for job in self.jobs.values()}
-        for job, listed_at in self._closed.items():
-            self._closed[job] = asked_at if job.task.study in listed else listed_at
+        listed = {job.task.study: job for job in self.jobs.values()}
+        for job in self._closed:
+            if successor := listed.get(job.task.study):  # which needs the cohort that this is compiling
+                job.task = replace(job.task, need=successor.task.need, late=successor.task.late)
+                job.overdue, self._closed[job] = successor.overdue, asked_at
             job.prepares = asked_at < self._closed[job] + UNLISTED_S
         self._closed = {job: at for job, at in self._closed.items() if job.state == "computing"}
         self._leads = {
@@ -217,69 +236,68 @@ class Scheduler:
     ) -> Job | None:
         """The next task, if it may start `beside` those in hand. `has_room`: if memory allows one more."""
         self._hasten_spare(now)
-        ready = self._ready(now, beside)
-        ready = [job for job in ready if not job.is_spare] or ([] if beside else ready)
-        may_add = has_room and len(beside) < MOST_IN_HAND and not any(job.alone for job in beside)
-        if newcomer := self._share_threads(now, beside, ready if may_add else [], task_threads):
-            return self._begin(newcomer, self._tag(newcomer), now)
-        working = [job for job in beside if not (job.is_spare or job.yields)]
-        yielding = {job.task.owner for job in beside if job.yields}
-        ready = [job for job in ready if job.task.owner not in yielding]
-        if not ready or len(working) >= task_threads or len(beside) >= MOST_IN_HAND:
-            return None
-        least = min(map(self._tag, ready))
-        level = (job for job in ready if self._tag(job) <= least + LAG_S)
-        job = min(level, key=lambda job: (*job.urgency, self._tag(job)))
-        would_slow = job.task.final and not job.is_blocking and any(each.is_blocking for each in working)
-        if would_slow or (beside and any(each.alone for each in (job, *beside))):
-            return None
-        return self._begin(job, least, now)
-
-    def _begin(self, job: Job, least: float, now: float) -> Job:
-        if not job.is_spare:
-            self._begin_turn(job, least, now)
-        job.state, job.began_at, job.stopwatch = "computing", now, Stopwatch(now)
-        job.yields, job.cramped, job.charged_s = False, False, 0.0
-        job.begun_in = circumstances(job.task.committee, self._decisions)
-        return job
-
-    def _share_threads(self, now: float, beside: Sequence[Job], ready: list[Job], threads: int) -> Job | None:
-        """Moves the threads among the tasks in hand. Returns any ready task that is to have one of them."""
+        long = {job: s for job in beside if (s := job.stopwatch.seconds(now)) >= LONG_S}
+        for job, seconds in long.items():
+            self._add(job, seconds)
         in_hand = [job for job in beside if not job.is_spare]
-        long = [job for job in in_hand if job.stopwatch.seconds(now) >= LONG_S]
-        for job in long:
-            self._add(job, (seconds := job.stopwatch.seconds(now)) - job.charged_s)
-            job.charged_s = seconds
-        if not long:
-            return None
+        has_room |= all(long.get(job, 0) >= CROWDING_S for job in in_hand)
+        may_add = has_room and len(beside) < MOST_IN_HAND and not any(job.alone for job in beside)
+        ready = [job for job in self._ready(now, beside) if may_add and not (beside and job.alone)]
+        if not (rivals := [*in_hand, *(job for job in ready if not job.is_spare)]):
+            self._tags = {}  # time that nobody else wanted is held against no one
+            ahead = (job for job in ready if all(each.task.late > job.task.late for each in beside))
+            return self._begin(min(ahead, key=lambda job: job.urgency, default=None), 0.0, now)
+        tags = {job: self._tag(job, may_lead=job not in in_hand) for job in rivals}
 
-        def tag(job: Job) -> float:
-            return self._tags.get(job.task.owner, self._turn) if job in in_hand else self._tag(job)
+        def is_displaced(job: Job, others: Iterable[Job], margin_s: float) -> bool:
+            """The margin keeps two tasks of one need from changing places at every look."""
+            return any(
+                tags[job] - tags[each] > (self._lag_s * (job.is_blocking - each.is_blocking) or margin_s)
+                for each in others
+                if job.gives_way_to(each, now)
+            )
 
-        present = {job.task.owner for job in in_hand}
-        rivals = [*in_hand, *(job for job in ready if job.task.owner not in present and not job.alone)]
-        for job in long:  # all of an analyst's pause together, since even one would take most of the GIL
-            job.yields |= any(tag(job) > tag(each) + LAG_S and job.gives_way_to(each, now) for each in rivals)
-        paused = [job for job in in_hand if job.yields]
-        rivals = [
-            each for each in rivals if each in in_hand or all(job.gives_way_to(each, now) for job in paused)
-        ]
-        least = min(map(tag, rivals))
-        if sum(not job.yields for job in in_hand) >= threads or not paused:
+        for job in long.keys() & in_hand:  # all pause together, since even one would take most of the GIL
+            job.yields |= is_displaced(job, rivals, self._lag_s)
+        running = [job for job in in_hand if not job.yields]
+        yielding = {job.task.owner for job in in_hand if job.yields}
+
+        def may_run(job: Job) -> bool:
+            if sum(not (job.is_short and each in long) for each in running) >= task_threads:
+                return False
+            if job in in_hand:
+                return job.yields and not is_displaced(job, rivals, 0.0)
+            if job.task.owner in yielding and not job.is_short:
+                return not is_displaced(job, running, 0.0)
+            return not (job.task.final and is_displaced(job, running, math.inf))
+
+        if not (able := [*filter(may_run, rivals)]):
             return None
-        first = min((job for job in rivals if job.yields or job not in in_hand), key=tag)
-        if first not in in_hand:
-            return first
-        first.yields = tag(first) > least
-        return None
+        least = min(tags[job] for job in able)
+        level = (job for job in able if tags[job] <= least + self._lag_s)
+        job = min(level, key=lambda job: (*job.urgency, job not in in_hand, tags[job]))
+        job.yields = False
+        return None if job in in_hand else self._begin(job, least, now)
+
+    def _begin(self, job: Job | None, least: float, now: float) -> Job | None:
+        if job:
+            if not job.is_spare:
+                self._begin_turn(job, least, now)
+            job.state, job.began_at, job.stopwatch = "computing", now, Stopwatch(now)
+            job.yields, job.cramped, job.charged_s = False, False, 0.0
+            job.begun_in = circumstances(job.task.committee, self._decisions)
+        return job
 
     def charge(self, job: Job, seconds: float) -> None:
         """At the end of a try, with all of its seconds."""
-        self._add(job, seconds - job.charged_s)
+        self._add(job, seconds)
+        if job.task.final and job.wanted:
+            self._lag_s = max(LAG_S, LAG_SCORES * seconds)
 
     def _add(self, job: Job, seconds: float) -> None:
         if not job.is_spare:
-            self._tags[job.task.owner] = self._tags.get(job.task.owner, self._turn) + seconds
+            self._tags[job.task.owner] = self._tag(job, may_lead=False) + seconds - job.charged_s
+        job.charged_s = seconds
 
     def put_back(self, job: Job, state: State, now: float) -> None:
         """Each further try at one task waits twice as long as the last."""
@@ -342,8 +360,8 @@ class Scheduler:
         if lead.study == task.study and (task.final or task.dry_run):
             del self._leads[task.owner]
 
-    def _tag(self, job: Job) -> float:
+    def _tag(self, job: Job, *, may_lead: bool = True) -> float:
         lead = self._leads.get(job.task.owner)
-        if lead is not None and lead.study == job.task.study:
+        if may_lead and lead is not None and lead.study == job.task.study:
             return lead.tag
         return self._tags.get(job.task.owner, self._turn)
