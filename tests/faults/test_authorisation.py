@@ -3,8 +3,10 @@
 import gzip
 import http.client
 import json
+import re
 import signal
 import ssl
+from pathlib import Path
 
 import pytest
 
@@ -145,6 +147,8 @@ def test_metrics_and_pages_are_served(network):
     study = network.finish(network.client.submit(STUDY)).id
     metrics = network.ask(ONLY, "/metrics", home=network.home / "operator")[1].decode()
     assert "fedeffect_ready 1.0" in metrics and 'route="submit",status="200"' in metrics
+    alerted = set(re.findall(r"fedeffect_\w+", (Path(__file__).parents[2] / "deploy/alerts.yml").read_text()))
+    assert alerted and alerted <= set(re.findall(r"# TYPE (\w+)", metrics))
     for page, text in (
         ("", study),
         ("sites", "north"),
