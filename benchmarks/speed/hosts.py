@@ -84,12 +84,15 @@ class Host:
         return home
 
     @contextmanager
-    def coordinating(self, index: int, *, again: bool = False) -> Iterator[tuple[Home, int]]:
+    def coordinating(
+        self, index: int, settings: str = "", *, again: bool = False
+    ) -> Iterator[tuple[Home, int]]:
         """Yields a coordinator's home and process id, and kills it afterwards. It is new, unless `again`."""
         name = self.fleet.home("operator").network().coordinators[index].name
         home = self.work / "homes" / name
         if not again:
             coordinator.found(self.fresh_home(name))
+        (home / "coordinator.toml").write_text(settings)
         prepare_to_fork("coordinator")
         with until_stopped() as (processes, pids):
             pids[home.name] = processes.start(node_at(home, "coordinator", coordinator.serve))

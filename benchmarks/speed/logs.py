@@ -56,7 +56,7 @@ def report_rounds(logs: Iterable[Path]) -> None:
         elif event["event"] == "summary":
             sizes[event["round"]].append(event["bytes"] / 1e3)
             sent[event["study"], event["site"]] += event["bytes"]
-        elif event["level"] != "INFO" or event["event"] in ("straggler", "held"):
+        elif event["level"] != "INFO" or event["event"] in ("straggler", "held", "slow segment"):
             complaints[event["event"]] += 1
             if "exc_info" in event and complaints[event["event"]] == 1:
                 print(event["exc_info"])

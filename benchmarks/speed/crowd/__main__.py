@@ -72,15 +72,25 @@ def plan(fleet: Path, coordinators: str, port: int, **crowd: Any) -> None:
 
 @main.command()
 @hosts.machine_options
+@click.option("--places", type=int, help="A coordinator's `running_studies`.")
 @click.option("--again", is_flag=True, help="A coordinator keeps its disk.")
 @trial_options
 def machine(
-    fleet: Path, work: Path, role: str, index: int, of: int, out: Path | None, again: bool, **trial: Any
+    fleet: Path,
+    work: Path,
+    role: str,
+    index: int,
+    of: int,
+    out: Path | None,
+    places: int | None,
+    again: bool,
+    **trial: Any,
 ) -> None:
     """Play one machine's part."""
     host = hosts.Host(Fleet(fleet.absolute()), work.absolute(), out or work, "crowd")
     if role == "coordinator":
-        with host.coordinating(index, again=again) as (home, pid):
+        settings = f"running_studies = {places}" if places else ""
+        with host.coordinating(index, settings, again=again) as (home, pid):
             host.result(f"{home.path.name}.pid").write_text(str(pid))  # for a profiler
             meter.keep(
                 host.result(f"{home.path.name}.meter"), meter.CoordinatorMeter(home, pid).read, again=again

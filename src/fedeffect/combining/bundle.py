@@ -77,7 +77,10 @@ def pack_bundle(
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         for name, content in members.items():
-            archive.writestr(zipfile.ZipInfo(name), content, zipfile.ZIP_DEFLATED)
+            is_masked = opening is not None and name.startswith("summaries/")  # so it would not shrink
+            archive.writestr(
+                zipfile.ZipInfo(name), content, zipfile.ZIP_STORED if is_masked else zipfile.ZIP_DEFLATED
+            )
         archive.comment = bytes(SEAL_BYTES)
     body = buffer.getvalue()[:-SEAL_BYTES]
     return body + sha256(body).encode()

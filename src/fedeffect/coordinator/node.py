@@ -53,6 +53,7 @@ log = logging.getLogger(__name__)
 
 MAX_WORKERS = 7  # by default: the cores of an 8-core machine, less one for the event loop
 LOOP_THREADS = 12  # for what the event loop hands off; Python's own number for eight cores
+TRIM_EVERY_S = 10.0  # a judgement
 DRAIN_S = 0.1
 """How long a stop waits for calls in hand. It is short, since long polls would not end, and any call that is
 cut off is made again."""
@@ -121,6 +122,7 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
                 group.create_task(despite_shortages(renewer.run)),
                 group.create_task(despite_shortages(renewer.review_sites)),
                 group.create_task(despite_shortages(lambda: keep_fresh(home, coordinator.components))),
+                group.create_task(despite_shortages(_give_memory_back)),
                 group.create_task(salvage(ledger_folder(home), coordinator)),
             ]
             if is_held:
@@ -131,6 +133,13 @@ async def _run(home: Home, me: Replica, settings: Settings, stop: asyncio.Event)
                 task.cancel()
         await store.membership.finish_joining()
         await store.membership.take_leave()
+
+
+async def _give_memory_back() -> None:
+    """A burst of connections or of answers leaves hundreds of MiB free in the middle of the heap."""
+    while True:
+        await asyncio.sleep(TRIM_EVERY_S)
+        await asyncio.to_thread(heap.give_back)
 
 
 async def _after_restating(record: HomeRecord, coordinator: Coordinator) -> None:

@@ -15,7 +15,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     workers: Positive | None = None
     """Processes for the planner and the combiner. Unless given, one fewer than the cores, up to 7."""
     running_studies: Positive | None = None
-    """Studies that are worked on at once. Unless given, 12, or fewer in a network of over 250 sites."""
+    """Studies that are worked on at once. Unless given, 12, or fewer in a network of hundreds of sites."""
     late_days: Annotated[float, Meta(gt=0)] = 7.0
     """How long after submission a published study stays open to late sites."""
     tidy_every_s: Annotated[float, Meta(ge=1)] = 120.0

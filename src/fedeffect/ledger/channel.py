@@ -69,14 +69,25 @@ class Channel:
         self._open: _Connection | None = None
         self._opening: asyncio.Task[_Connection] | None = None
         self._refusal, self._refused_until = "", 0.0
+        self.unanswered_bytes = 0
 
     async def call(self, request: Request[T]) -> T:
-        connection = self._open or await self._connected()
-        number, sent_at = next(self._numbers), self._loop.time()
+        message = msgpack.encode((number := next(self._numbers), type(request).__name__, request))
+        self.unanswered_bytes += len(message)
+        try:
+            outcome, body = await self._exchange(number, message)
+        finally:
+            self.unanswered_bytes -= len(message)
+        if outcome == "done":
+            return _reply_decoder(type(request)).decode(body)
+        raise (DiskFull if outcome == "full" else Unavailable)(f"{self._peer}: {msgpack.decode(body)}")
+
+    async def _exchange(self, number: int, message: bytes) -> tuple[Outcome, Raw]:
+        connection, sent_at = self._open or await self._connected(), self._loop.time()
         reply = connection.waiting[number] = self._loop.create_future()
         try:
-            await connection.socket.send_bytes(msgpack.encode((number, type(request).__name__, request)))
-            outcome, body = await reply
+            await connection.socket.send_bytes(message)
+            return await reply
         except (aiohttp.ClientError, OSError, RuntimeError) as error:
             raise Unavailable(f"{self._peer} has closed the connection") from error
         except asyncio.CancelledError:
@@ -85,9 +96,6 @@ class Channel:
             raise
         finally:
             del connection.waiting[number]
-        if outcome == "done":
-            return _reply_decoder(type(request)).decode(body)
-        raise (DiskFull if outcome == "full" else Unavailable)(f"{self._peer}: {msgpack.decode(body)}")
 
     async def _connected(self) -> _Connection:
         if self._loop.time() < self._refused_until:

@@ -37,6 +37,8 @@ PROTOCOL = 6
 STREAM_BYTES = 4 << 20
 """A larger file is sent from the disk as a stream, and a smaller one from memory."""
 CONNECTIONS, STREAMS = 64, 16
+LANES = 6
+"""Connections to each peer for bulky calls. On one, small rounds waited behind other studies' Score."""
 STALL_S = 3.0
 SMALL_FILES, PAGES_AT_ONCE = 32, 4
 """Small files travel together, since a request costs more than a summary's bytes do."""
@@ -88,7 +90,7 @@ class HttpTransport:
         """A connection keeps buffers as large as its largest message, so `bulk` has only a few."""
         self._files, self._session, self._bulk = files, session, bulk
         self.config, self.tasks = config, Tasks()
-        self._channels: dict[tuple[str, tuple[int, int], bool], Channel] = {}
+        self._channels: dict[tuple[str, tuple[int, int], bool], list[Channel]] = {}
         self._streams = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(STREAMS))
         self.redirect(config)
 
@@ -112,8 +114,9 @@ class HttpTransport:
     async def call(self, peer: str, request: Request[T]) -> T:
         if (key := (self._url(peer), self._generations[peer], request.bulky)) not in self._channels:
             assert self._session is not None
-            self._channels[key] = Channel(peer, f"{key[0]}/calls", self._session, self.tasks)
-        return await self._channels[key].call(request)
+            lane = partial(Channel, peer, f"{key[0]}/calls", self._session, self.tasks)
+            self._channels[key] = [lane() for _ in range(LANES if request.bulky else 1)]
+        return await min(self._channels[key], key=lambda each: each.unanswered_bytes).call(request)
 
     async def copy_files(self, peer: str, digests: Sequence[str]) -> list[str]:
         base = self._url(peer)

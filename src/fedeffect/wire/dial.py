@@ -11,7 +11,7 @@ import datetime as dt
 import logging
 import math
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
 from functools import partial
@@ -104,7 +104,7 @@ class Dialler:
         self._marking: asyncio.Task[None] | None = None
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, dict[Endpoint, float]()
-        self._usual_s = SECOND_OPINION_S[1]
+        self._usual_s = defaultdict[str, float](lambda: SECOND_OPINION_S[1])  # for each HTTP method
         self._homing: asyncio.Task[None] | None = None
         self._watching: asyncio.Task[None] | None = None
         self._lingering: set[_Race[Any]] = set()
@@ -241,17 +241,17 @@ class Dialler:
             _wait_s(query),
             SECOND_OPINION_S,
         )
-        began, is_arriving = clock(), False
+        began, is_arriving, usual_s = clock(), False, self._usual_s[route.method]
 
         def due_at() -> float:
             is_early = not (wait_s or is_arriving)
-            return began + (min(soonest_s + 2 * self._usual_s, latest_s) if is_early else wait_s + latest_s)
+            return began + (min(soonest_s + 2 * usual_s, latest_s) if is_early else wait_s + latest_s)
 
         async def read(response: aiohttp.ClientResponse) -> bytes:
             nonlocal is_arriving
             is_arriving = True
             if not wait_s:
-                self._usual_s = min(clock() - began, 2 * self._usual_s)  # one slow call says little
+                self._usual_s[route.method] = min(clock() - began, 2 * usual_s)  # one slow call says little
             return await response.read()
 
         path = route.url(**parts)

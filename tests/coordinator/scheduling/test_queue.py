@@ -117,7 +117,7 @@ def test_after_an_outage_the_backlog_keeps_to_its_places(simulated, rows):
 
 
 def test_studies_that_are_held_for_approval_keep_no_other_queued(simulated, monkeypatch):
-    monkeypatch.setattr(admission, "TASKS_AT_ONCE", 6)
+    monkeypatch.setattr(admission, "TASKS_A_COORDINATOR", 2)
 
     @simulated
     async def _(net):

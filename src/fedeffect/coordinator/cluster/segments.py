@@ -6,6 +6,7 @@ are synced, on a majority, before their sites are told. The constants are judgem
 """
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -18,12 +19,16 @@ from fedeffect.coordinator.compute.interface import Compute, ComputeError, for_a
 from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, RoundKey, slices_of
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.coordinator.state.packs import located, put_pack
+from fedeffect.coordinator.waiting import now
 from fedeffect.ledger import Ledger, Request, Unavailable
 from fedeffect.study.model import StudyError
+
+log = logging.getLogger(__name__)
 
 SEGMENT_BYTES, SEGMENT_ANSWERS = 2 << 20, 256
 SMALL_BYTES = 64 << 10
 """A summary this small costs less to copy once more than a takeover would lose by asking for it again."""
+SLOW_S = 2.0  # for the log
 KEEP_S = 10.0
 """A file that takes longer goes on copying, and the site's next try finds it."""
 LINGER_S_A_SITE = 1e-4
@@ -154,9 +159,13 @@ class Segments:
         return own, await self.keep(replace(segment, content=b""))
 
     async def _offer(self, peer: str, segment: Segment) -> Held | None:
-        call = self._mesh.tasks.spawn(self._mesh.ask(peer, segment, KEEP_S))
+        call, began = self._mesh.tasks.spawn(self._mesh.ask(peer, segment, KEEP_S)), now()
         while not call.done() and peer in self._gossip.alive():
             await asyncio.wait([call], timeout=BEAT_S)
+        if (took_s := now() - began) > SLOW_S:
+            log.info(
+                "slow segment", extra={"to": peer, "bytes": len(segment.content), "took_s": round(took_s, 1)}
+            )
         return None if call.cancel() or call.cancelled() or call.exception() else call.result()
 
     async def _secure(self, batch: Sequence[_Arrival], driver: str) -> None:

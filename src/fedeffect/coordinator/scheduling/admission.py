@@ -11,12 +11,13 @@ from collections.abc import Iterable
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.roster import Roster
 
-USUAL_PLACES, FEWEST_PLACES, TASKS_AT_ONCE = 12, 2, 3000
+USUAL_PLACES, FEWEST_PLACES, TASKS_A_COORDINATOR = 12, 2, 1500
 """Studies that share full links all finish last, so a large network runs fewer (journal/overload.md)."""
 
 
-def places_among(sites: int) -> int:
-    return max(min(TASKS_AT_ONCE // max(sites, 1), USUAL_PLACES), FEWEST_PLACES)
+def places_among(sites: int, coordinators: int) -> int:
+    tasks = TASKS_A_COORDINATOR * max(coordinators, 2)
+    return max(min(tasks // max(sites, 1), USUAL_PLACES), FEWEST_PLACES)
 
 
 def can_begin(active: ActiveStudy, roster: Roster) -> bool:

@@ -50,6 +50,7 @@ class Driver:
             answers_to=components.answer_store.entries,
             may_now_seal=components.stages.opener.outdated_stopgaps,
             tell_sites=tell_sites,
+            voters=lambda: len(components.ledger.mesh.voters),
         )
         self._nudge = Signals()
         self._due_since: dict[str, tuple[int, float]] = {}

@@ -69,10 +69,12 @@ class Scheduler:
         answers_to: Callable[[RoundKey], Mapping[str, AnswerEntry]],
         may_now_seal: Callable[[ActiveStudy], Collection[object]],
         tell_sites: Callable[[ActiveStudy], None],
+        voters: Callable[[], int],
     ) -> None:
         """`tell_sites` is called when a study's tasks have changed within a round."""
         self._studies, self._presence, self._settings, self._started = studies, presence, settings, now
         self._answers_to, self._may_now_seal, self._tell_sites = answers_to, may_now_seal, tell_sites
+        self._voters = voters
         self._agenda, self._ageing = Agenda(), Agenda()
         self._idle: set[str] = set()
         self._admitted: set[str] = set()
@@ -140,7 +142,7 @@ class Scheduler:
                 queued.append(active)
         queued.sort(key=lambda active: (not active.submitted.dry_run, active.submitted.place))
         line = ((active.id, active.submitted.owner) for active in queued)
-        places = self._settings.running_studies or admission.places_among(len(roster.sites))
+        places = self._settings.running_studies or admission.places_among(len(roster.sites), self._voters())
         self._admitted = set(admission.admit(line, running, places))
         self._must_admit, self._unprofiled = False, len(roster.unprofiled)
         for study in self._admitted:
@@ -179,7 +181,7 @@ class Scheduler:
             self._look_in_turn(active.id, now)
             self._agenda.add(active.id, active.deadline if now < active.deadline else math.inf)
         else:
-            self._agenda.add(active.id, now + TICK_S / 2)
+            self._agenda.add(active.id, now + max(TICK_S / 2, LOOK_AT_A_SITE_S * len(active.silent) / 2))
         return move
 
     def _look_in_turn(self, study: str, now: float) -> None:

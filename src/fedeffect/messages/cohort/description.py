@@ -35,7 +35,7 @@ class Kind(IntEnum):
     TEXT = 3
 
 
-class Description(Struct, frozen=True, omit_defaults=True):
+class Description(Struct, frozen=True, omit_defaults=True, gc=False):
     """Counts are of the sampled patients, and rounded. A number has levels too, if it has few values."""
 
     kind: Kind

@@ -7,6 +7,7 @@ study, so a site that is missing from one round does not change the requests of 
 import threading
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
+from typing import Any, TypeVar
 
 from cachetools import LRUCache
 from msgspec import UNSET
@@ -23,6 +24,8 @@ from fedeffect.planning.cohort.bound import least_share
 from fedeffect.study.conditions import All, Condition, conjuncts
 from fedeffect.study.model import LARGEST_OUTCOME, Question, SiteChoice
 from fedeffect.study.roles import condition_of, formulas
+
+T = TypeVar("T")
 
 LEAST_SHARE, LEAST_SHARE_OF_A_RANGE = 0.5, 0.8
 """The share of all rows that a cohort must hold to use the standing encoding, and the share that its
@@ -67,8 +70,7 @@ class RegisteredSites:
     """The entries that the study began with."""
     _agreed: dict[tuple[str, bool], consensus.AgreedColumn | None] = field(default_factory=dict)
     _chosen: "LRUCache[SiteChoice, RegisteredSites]" = field(default_factory=lambda: LRUCache(_CHOICES_KEPT))
-    _described: dict[str, Mapping[str, Description]] = field(default_factory=dict)
-    _recorded: dict[str, Recorded | None] = field(default_factory=dict)
+    _found: dict[tuple[object, str], Any] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.sites = dict(sorted(self.sites.items(), key=lambda entry: (-entry[1].rows, entry[0])))
@@ -92,12 +94,16 @@ class RegisteredSites:
                 )
             return self._chosen[choice]
 
+    def once(self, work: Callable[["RegisteredSites", str], T], column: str) -> T:
+        """For what takes a pass over every site's word on a column, and is the same in each study."""
+        if (work, column) not in self._found:
+            self._found[work, column] = work(self, column)
+        found: T = self._found[work, column]
+        return found
+
     def descriptions(self, column: str) -> Mapping[str, Description]:
         """Each site's description of the column, with the largest site first."""
-        if column not in self._described:
-            found = {name: site.description(column) for name, site in self.sites.items()}
-            self._described[column] = {name: own for name, own in found.items() if own}
-        return self._described[column]
+        return self.once(_descriptions, column)
 
     def concept_names(self) -> tuple[ConceptName, ...]:
         """Of the concepts that the largest sites have registered as common, with the commonest first."""
@@ -108,9 +114,7 @@ class RegisteredSites:
         return tuple(by_id.values())
 
     def recorded(self, column: str) -> Recorded | None:
-        if column not in self._recorded:
-            self._recorded[column] = Recorded.of(column, [*self.descriptions(column).values()])
-        return self._recorded[column]
+        return self.once(_recorded, column)
 
     def columns(self, question: Question) -> consensus.AgreedColumns | None:
         """The standing encoding of the study's columns, or None if the cohort needs one of its own."""
@@ -128,19 +132,11 @@ class RegisteredSites:
 
         It is coarse, since Profile is asked again if a site's new table changes it.
         """
-        numbers, level_bytes = _SPARE_NUMBERS, _SPARE_BYTES
-        for name in question.described:
-            found = self.descriptions(name) if name not in formulas(question) else {}
-            others = (site for at, site in self.sites.items() if at not in found)
-            kinds = {each.kind for each in found.values()} - {Kind.BLANK}
-            is_known = kinds and all(site.columns is not None and name not in site.columns for site in others)
-            numbers += Kind.NUMBER in kinds or not is_known
-            texts = [each for each in found.values() if each.kind == Kind.TEXT]
-            named = {level for each in texts for level in each.levels}
-            shares = (sum(map(each.share, named)) for each in texts if each.filled >= _TELLING)
-            if not is_known or (texts and min(shares, default=0.0) < _ALL):
-                level_bytes += _OPEN_BYTES
-            level_bytes += sum(len(each.encode()) + 20 for each in named)
+        derived = formulas(question)
+        needs = [
+            (1, _OPEN_BYTES) if name in derived else self.once(_room, name) for name in question.described
+        ]
+        numbers, level_bytes = map(sum, zip((_SPARE_NUMBERS, _SPARE_BYTES), *needs, strict=True))
         return Room(numbers, 1 << level_bytes.bit_length()) if self.sites else None
 
     def agreed(self, column: str, measured: bool = False) -> consensus.AgreedColumn | None:
@@ -198,3 +194,25 @@ class RegisteredSites:
         if measured and any(abs(cut) >= LARGEST_OUTCOME for site in sites for cut in site.cuts):
             return None
         return consensus.AgreedColumn.of(column, sites, measured)
+
+
+def _descriptions(sites: RegisteredSites, column: str) -> Mapping[str, Description]:
+    return {name: own for name, site in sites.sites.items() if (own := site.description(column))}
+
+
+def _recorded(sites: RegisteredSites, column: str) -> Recorded | None:
+    return Recorded.of(column, [*sites.descriptions(column).values()])
+
+
+def _room(sites: RegisteredSites, column: str) -> tuple[int, int]:
+    """Whether it may be a number, and the bytes of its levels."""
+    found = sites.descriptions(column)
+    others = (site for at, site in sites.sites.items() if at not in found)
+    kinds = {each.kind for each in found.values()} - {Kind.BLANK}
+    is_known = kinds and all(site.columns is not None and column not in site.columns for site in others)
+    texts = [each for each in found.values() if each.kind == Kind.TEXT]
+    named = {level for each in texts for level in each.levels}
+    shares = (sum(map(each.share, named)) for each in texts if each.filled >= _TELLING)
+    is_open = not is_known or bool(texts and min(shares, default=0.0) < _ALL)
+    level_bytes = sum(len(each.encode()) + 20 for each in named)
+    return Kind.NUMBER in kinds or not is_known, level_bytes + is_open * _OPEN_BYTES

@@ -62,13 +62,17 @@ class Conversion(Struct, frozen=True):
 def conversions(question: Question, registered: RegisteredSites) -> Iterator[Conversion]:
     """Without these, a site in other units would set the network's if few others had answered."""
     for index, column in enumerate(question.described):
-        tables = {
-            site: own for site, own in registered.descriptions(column).items() if own.kind == Kind.NUMBER
-        }
-        typical = typical_of([*tables.values()]) if tables else None
-        for site, own in tables.items():
-            if typical and typical.in_other_units(own.centre, own.spread):
-                yield Conversion(site, index, *typical.conversion(own.centre, own.spread))
+        for site, (gain, shift) in registered.once(_in_other_units, column).items():
+            yield Conversion(site, index, gain, shift)
+
+
+def _in_other_units(registered: RegisteredSites, column: str) -> dict[str, tuple[float, float]]:
+    tables = {site: own for site, own in registered.descriptions(column).items() if own.kind == Kind.NUMBER}
+    if not tables:
+        return {}
+    typical = typical_of([*tables.values()])
+    others = {site: own for site, own in tables.items() if typical.in_other_units(own.centre, own.spread)}
+    return {site: typical.conversion(own.centre, own.spread) for site, own in others.items()}
 
 
 def _described(question: Question, site: RegisteredSite, column: str) -> Description:
