@@ -100,4 +100,4 @@ def _write_header(layout: _Layout, meta: Mapping[str, Any] | None = None) -> byt
 
 
 # A round's summaries have no meta, and all share one header.
-_read_bare_header, _write_bare_header = lru_cache(8)(_read_header), lru_cache(8)(_write_header)
+_read_bare_header, _write_bare_header = lru_cache(64)(_read_header), lru_cache(64)(_write_header)

@@ -4,6 +4,7 @@ Each summary has additive sums, which a site seals, and an open part. In the lea
 sites have an open part. In Score it holds the site's size and, if it is large enough, its own effect.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
@@ -34,7 +35,7 @@ from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
-from fedeffect.support.caching import cached_property
+from fedeffect.support.caching import cached_property, once_for_each
 
 MISCODED = 3
 """In the array "lacks", in place of 1: the site has the column, but it is unlike the other sites'. A design
@@ -136,13 +137,19 @@ def sums_layout(request: Message) -> Layout:
 
 
 def open_shapes(request: Message, site: str) -> layout.Shapes:
-    header = header_of(request)
-    if header.step == "learn":
-        asked = learner_request(request)
-        if not isinstance(asked, Request) or site not in asked.speakers:
-            return {}
-        return {**asked.open_shapes, "spoke": ("uint8", (1,))}
-    return {} if header.step == "census" else score_shapes(request)
+    speakers, shapes = _open_shapes(request)
+    return shapes if speakers is None or site in speakers else {}
+
+
+@once_for_each
+def _open_shapes(request: Message) -> tuple[Collection[str] | None, layout.Shapes]:
+    """With the sites that send them, unless all do. A coordinator checks many rounds' answers in turn."""
+    if (step := header_of(request).step) != "learn":
+        return None, {} if step == "census" else score_shapes(request)
+    asked = learner_request(request)
+    if not (isinstance(asked, Request) and asked.speakers):
+        return None, {}
+    return asked.speakers, {**asked.open_shapes, "spoke": ("uint8", (1,))}
 
 
 def score_shapes(request: Message) -> layout.Shapes:

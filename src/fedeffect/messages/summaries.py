@@ -72,13 +72,17 @@ def _shapes(request: Message, site: str) -> layout.Shapes:
 
 
 def _open_shapes(request: Message, site: str) -> layout.Shapes:
+    step = header_of(request).step
+    return {**({} if step == "profile" else pooled.open_shapes(request, site)), **_cohort_shapes(request)}
+
+
+@once_for_each
+def _cohort_shapes(request: Message) -> layout.Shapes:
     header = header_of(request)
-    if header.step == "profile":
-        stated = provenance.shapes(header.question, not header.counts_only)
-        described = replace(header, question=provenance.with_room_for_measurements(header.question))
-        return {**profile_summary.shapes(described), **stated}
-    stated = provenance.shapes(header.question, False) if header.step == "score" else {}
-    return {**pooled.open_shapes(request, site), **stated}
+    if header.step != "profile":
+        return provenance.shapes(header.question, False) if header.step == "score" else {}
+    described = replace(header, question=provenance.with_room_for_measurements(header.question))
+    return {**profile_summary.shapes(described), **provenance.shapes(header.question, not header.counts_only)}
 
 
 def _blank(sections: Mapping[int, Message], site: str) -> Message:
