@@ -4,7 +4,7 @@ All of it only saves time. Any of it may be gone when it is next wanted, and is 
 """
 
 import threading
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -28,15 +28,22 @@ class WorkStore:
     def __init__(self, folder: Path | None = None) -> None:
         """`folder` is for the files that serve every study. It may be lent to two at once."""
         self.folder = folder
-        self._results: LRUCache[Hashable, Any] = LRUCache(_MOST_BYTES, _bytes_of)
+        self._results: LRUCache[Any, Any] = LRUCache(_MOST_BYTES, _bytes_of)
         self._lock = threading.Lock()
 
     def __reduce__(self) -> tuple[type["WorkStore"], tuple[Path | None]]:
         """A copy for another process has only the files."""
         return WorkStore, (self.folder,)
 
+    def in_folder(self, folder: Path | None) -> "WorkStore":
+        """The store of another table, which shares this one's allowance of memory."""
+        other = WorkStore(folder)
+        other._results, other._lock = self._results, self._lock
+        return other
+
     def recall(self, key: Hashable, make: Callable[[], T]) -> T:
         """A result that is kept in memory. It must be small, or an array."""
+        key = self.folder, key
         with self._lock:
             if key in self._results:
                 return self._results[key]
@@ -57,10 +64,11 @@ class WorkStore:
             checked.write(path, make())
         return path
 
-    def forget(self) -> None:
-        """Frees the memory, and leaves the files."""
+    def forget(self, but_for: Collection[Path] = ()) -> None:
+        """Frees the memory, except for the stores of these folders, and leaves the files."""
         with self._lock:
-            self._results.clear()
+            for key in [key for key in self._results if key[0] not in but_for]:
+                del self._results[key]
 
 
 def _bytes_of(result: object) -> int:

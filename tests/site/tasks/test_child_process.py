@@ -69,7 +69,7 @@ async def test_the_child_drafts_every_round_as_the_node_would(site, busy, tmp_pa
         )
         assert theirs.summary.encode() == ours.summary.encode()
         assert theirs.parts == ours.parts
-        assert busy._shared.pid
+        assert busy._idle[0]._shared.pid
         if step.final:
             break
         step = next_step(step, dict.fromkeys(step.asked or (SITE, "twin"), ours.summary))

@@ -1,10 +1,12 @@
 """A site's compiled cohorts. A study is pinned to one, as it is to a snapshot of a flat table."""
 
+import math
 import os
 import shutil
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
@@ -20,7 +22,7 @@ from fedeffect.exact.message import canonical_json
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.tasks.memory import MB, give_back
-from fedeffect.site.tasks.workspaces import bytes_under, threads
+from fedeffect.site.tasks.workspaces import bytes_under, tasks_at_once, threads
 from fedeffect.study.omop.design import Design
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
@@ -30,12 +32,16 @@ _SCRATCH = "tmp"
 _ENGINE_SHARE = 0.4
 """Of `memory_mb`, for DuckDB's own buffers. It needs more beside them: journal/omop-cohorts.md."""
 _KEPT_SHARE = 0.25  # of `disk_mb`, for cohorts to which no study is pinned; a judgement
-_AT_ONCE = 2
-"""Compilations, so that a huge one holds up no small one. The second has half as much memory."""
+_SHARES = 1.0, 0.5, 0.25, 0.25, 0.25, 0.25
+"""Of the allowance, for the cohorts that are compiled at once, so that a huge one holds up no small one."""
 
 
 def allowance(resources: Resources, share: float = 1.0) -> Allowance:
-    return Allowance(threads(resources), int(share * _ENGINE_SHARE * resources.memory_mb), resources.disk_mb)
+    return Allowance(
+        math.ceil(share * threads(resources)),
+        int(share * _ENGINE_SHARE * resources.memory_mb),
+        resources.disk_mb,
+    )
 
 
 def versions_in(folder: Path) -> list[str]:
@@ -92,7 +98,10 @@ class Cohorts:
         key = sources.key_of(store.version, source, design, access)
         if cohort := self._reused(key):
             return cohort
-        with self._turn(key) as share, self.reading(store) as scratch:
+        with (
+            self._turn(key, max(tasks_at_once(policy.resources), 2)) as share,
+            self.reading(store) as scratch,
+        ):
             if cohort := self._reused(key):
                 return cohort
             (folder := scratch / "cohort").mkdir()
@@ -121,11 +130,11 @@ class Cohorts:
         return lambda design: latest().get(canonical_json(design)) or self.compiled(design, policy)
 
     @contextmanager
-    def _turn(self, state: str) -> Iterator[float]:
+    def _turn(self, state: str, at_once: int) -> Iterator[float]:
         """A task that waits here passes no checkpoint, or the one that it waits for could pause for it."""
         with self._changed:
-            self._changed.wait_for(lambda: len(self._compiling) < _AT_ONCE and state not in self._compiling)
-            share = 0.5 if 1.0 in self._compiling.values() else 1.0
+            self._changed.wait_for(lambda: len(self._compiling) < at_once and state not in self._compiling)
+            share = max(Counter(_SHARES) - Counter(self._compiling.values()))
             self._compiling[state] = share
         try:
             yield share

@@ -1,8 +1,8 @@
-"""A child process that computes a site's second task, since two in one process contend for the GIL.
+"""Child processes that compute a site's tasks, since several in one process contend for the GIL.
 
-It is started only when tasks queue at a large site. It reads the snapshot and the working files, and hands
-back a draft; the gate and the network stay with the node. If it fails in any way, the node does the task.
-Only these two processes see what the pool pickles. journal/site-scheduling.md compares it with threads.
+They are started only when tasks queue at a large or busy site. Each reads the snapshot and the working
+files, and hands back a draft; the gate and the network stay with the node. If one fails in any way, the node
+does the task. Only the node and that child see what a pool pickles. journal/large-screens.md has the trials.
 """
 
 import ctypes
@@ -13,7 +13,6 @@ import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, wait
 from contextlib import suppress
-from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
@@ -34,9 +33,11 @@ from fedeffect.support.threads import bound_starts
 
 LEAST_ROWS = 100_000
 """At a smaller site, starting a process would take longer than the task (journal/site-node.md)."""
+LEAST_CROWDED_S = 20.0
+"""But it pays once so many core-seconds have been spent beside other tasks, as in a screen."""
 IDLE_S = 600.0  # before an idle child is ended; a judgement, between its memory and the time to start one
 
-_LOOK_EVERY_S = 0.02
+_LOOK_EVERY_S = 0.05
 
 Refused = tuple[str, int | None, bool]
 
@@ -53,55 +54,92 @@ class _Shared(ctypes.Structure):
 
 
 class Offloader:
-    """Computes a task in this process, or in the child process if this process is computing another."""
+    """Computes a task in this process, or in a child process if this one has other work."""
 
     def __init__(self, events: Events) -> None:
-        self._events, self._here, self._there = events, threading.Lock(), threading.Lock()
-        self._pool: ProcessPoolExecutor | None = None
-        self._shared: Any = None
-        self._used_at = 0.0
+        self._events, self._here, self._lock = events, threading.Lock(), threading.Lock()
+        self._idle: list[_Child] = []  # with the last used last
+        self._busy = 0
+        self._crowded_s = 0.0
 
     def answer(
-        self, request: Message, site: str, table: Table, limits: Limits, workspace: Workspace, *, spare: bool
+        self,
+        request: Message,
+        site: str,
+        table: Table,
+        limits: Limits,
+        workspace: Workspace,
+        *,
+        spare: bool,
+        at_once: int = 2,
     ) -> Draft:
-        """A `spare` task pauses for any other, so it does not take up this process."""
-        if not spare and table.rows >= LEAST_ROWS:
-            if self._here.acquire(blocking=False):
-                try:
-                    return answers.answer(request, site, table, limits, workspace)
-                finally:
-                    self._here.release()
-            if reply := self._ask_child((request.encode(), site, table, limits), workspace):
-                if isinstance(reply, Draft):
-                    return reply
+        """A `spare` task pauses for any other, so it does not take up this process.
+
+        With over two tasks `at_once`, this process has enough to do in compiling, checking and sealing.
+        """
+        has_many = at_once > 2
+        is_here = not (spare or (has_many and workspace.crowded())) and self._here.acquire(blocking=False)
+        if not (spare or is_here) and (table.rows >= LEAST_ROWS or self._crowded_s >= LEAST_CROWDED_S):
+            reply = self._ask_child(
+                (request.encode(), site, table, limits), workspace, at_once - 1 + has_many
+            )
+            if isinstance(reply, Draft):
+                return reply
+            if reply:
                 raise NotEstimable(*reply)
-        return answers.answer(request, site, table, limits, workspace)
+        began = time.thread_time()
+        try:
+            return answers.answer(request, site, table, limits, workspace)
+        finally:
+            self._crowded_s += (time.thread_time() - began) * workspace.crowded()
+            if is_here:
+                self._here.release()
 
     def rest(self, idle_s: float = IDLE_S) -> None:
-        """End the child process if it has had no task for so long."""
-        if self._there.acquire(blocking=False):
-            if time.monotonic() >= self._used_at + idle_s:
-                self._end()
-            self._there.release()
+        """Ends each child that has had no task for so long."""
+        with self._lock:
+            for child in [each for each in self._idle if time.monotonic() >= each.used_at + idle_s]:
+                self._idle.remove(child)
+                child.end()
+                self._crowded_s *= bool(self._idle or self._busy)
 
-    def _ask_child(self, task: tuple[object, ...], workspace: Workspace) -> Draft | Refused | None:
-        if not self._there.acquire(blocking=False):
-            return None
+    def _ask_child(self, task: tuple[object, ...], workspace: Workspace, most: int) -> Draft | Refused | None:
+        """A study goes back to the child that remembers its last round, if that one is free."""
+        with self._lock:
+            if self._busy >= most:
+                return None
+            self._busy += 1
+            self._idle.sort(key=lambda each: workspace.folder in each.studies)
+            child = self._idle.pop() if self._idle else _Child()
+            for other in self._idle:
+                other.studies.discard(workspace.folder)
         try:
-            return self._await_reply(task, workspace)
+            return child.reply(task, workspace)
         except (RuntimeError, OSError) as error:
             self._events.log("fault", error=type(error).__name__, at="helper")
-            self._end()
+            child.end()
             return None
         finally:
-            self._used_at = time.monotonic()
-            self._there.release()
+            with self._lock:
+                self._busy -= 1
+                self._idle.append(child)
 
-    def _await_reply(self, task: tuple[object, ...], workspace: Workspace) -> Draft | Refused | None:
+
+class _Child:
+    """Its process starts with its first task, and again after it has ended."""
+
+    def __init__(self) -> None:
+        self._pool: ProcessPoolExecutor | None = None
+        self._shared: Any = None
+        self.studies: set[Path] = set()
+        self.used_at = 0.0
+
+    def reply(self, task: tuple[object, ...], workspace: Workspace) -> Draft | Refused | None:
         if self._pool is None:
             context = multiprocessing.get_context("spawn")
             self._shared = context.RawValue(_Shared)
             self._pool = ProcessPoolExecutor(1, context, _begin, (self._shared, RELEASE))
+        self.studies.add(workspace.folder)
         shared, lent = self._shared, (workspace.folder, workspace.threads, workspace.store.folder)
         shared.stop, shared.crowded, shared.room_bytes = False, True, checkpoints.room_bytes()
         reply = self._pool.submit(_reply, task, *lent)
@@ -116,21 +154,24 @@ class Offloader:
         except BaseException:
             shared.stop = True
             if not wait([reply], 1.0).done:
-                self._end()
+                self.end()
             raise
+        finally:
+            self.used_at = time.monotonic()
         return reply.result()
 
-    def _end(self) -> None:
+    def end(self) -> None:
         pool, self._pool = self._pool, None
         if pool:
-            for child in multiprocessing.active_children():
-                child.kill()
+            for process in [*pool._processes.values()]:
+                process.kill()
+            memory.children.discard(self._shared.pid)
             with suppress(RuntimeError):  # its thread never began
                 pool.shutdown()
-            memory.children.clear()
 
 
 _shared: Any = None
+_store = WorkStore()
 
 
 def _begin(shared: Any, release: str) -> None:
@@ -158,7 +199,7 @@ def _exit_with_node() -> None:
 def _reply(task: tuple[Any, ...], folder: Path, threads: int, common: Path | None) -> Draft | Refused | None:
     """Runs in the child. None for any fault: the node then repeats the task, and handles the fault itself."""
     request, site, table, limits = task
-    workspace = Workspace(folder, threads, _checkpoint, _store(common), lambda: _shared.crowded)
+    workspace = Workspace(folder, threads, _checkpoint, _store.in_folder(common), lambda: _shared.crowded)
     try:
         with checkpoints.watched(_checkpoint, lambda: _shared.room_bytes):
             return answers.answer(Message.decode(request), site, table, limits, workspace)
@@ -173,9 +214,3 @@ def _reply(task: tuple[Any, ...], folder: Path, threads: int, common: Path | Non
 def _checkpoint() -> None:
     if _shared.stop:
         raise Abandoned
-
-
-@lru_cache(maxsize=1)
-def _store(common: Path | None) -> WorkStore:
-    """The folder stands for the version of the table."""
-    return WorkStore(common)

@@ -60,6 +60,7 @@ from fedeffect.site.tasks.workspaces import (
     checkpoint_for,
     for_size,
     room_bytes,
+    tasks_at_once,
 )
 from fedeffect.site.troubles import PASSING_FAULTS, MachineFault, lasting_reason
 from fedeffect.study.model import Question, StudyError
@@ -469,5 +470,6 @@ class Responder:
                 limits,
                 workspace,
                 spare=task.late or task.need == "spare",
+                at_once=tasks_at_once(policy.resources),
             )
         return ProposedSummary(task, pin, request, limits, key, draft)

@@ -33,9 +33,9 @@ from fedeffect.wire.committee import circumstances
 from fedeffect.wire.site_api import Activity, Doing, Task
 
 TASK_THREADS = 2
-"""Tasks that compute at once. Each has serial stretches, so one alone leaves a second core partly idle."""
-MOST_IN_HAND = TASK_THREADS + 2
-"""The most tasks that have begun and not ended, paused ones included."""
+"""Tasks that compute at once, at a site of few cores."""
+PAUSED_TASKS = 2
+"""So many more may have begun and not ended."""
 LAG_S, LAG_SCORES = 3.0, 2
 """How far need may put one analyst's time ahead of another's: so long, or so many times the last Score."""
 LONG_S = 3.0
@@ -241,7 +241,8 @@ class Scheduler:
             self._add(job, seconds)
         in_hand = [job for job in beside if not job.is_spare]
         has_room |= all(long.get(job, 0) >= CROWDING_S for job in in_hand)
-        may_add = has_room and len(beside) < MOST_IN_HAND and not any(job.alone for job in beside)
+        most_in_hand = max(task_threads, TASK_THREADS) + PAUSED_TASKS
+        may_add = has_room and len(beside) < most_in_hand and not any(job.alone for job in beside)
         ready = [job for job in self._ready(now, beside) if may_add and not (beside and job.alone)]
         if not (rivals := [*in_hand, *(job for job in ready if not job.is_spare)]):
             self._tags = {}  # time that nobody else wanted is held against no one

@@ -10,7 +10,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
-from fedeffect.site.tasks.scheduler import MOST_IN_HAND
+from fedeffect.site.tasks.scheduler import PAUSED_TASKS
+from fedeffect.site.tasks.workspaces import MOST_TASKS
 from fedeffect.support.threads import Threads
 
 T = TypeVar("T")
@@ -18,7 +19,7 @@ T = TypeVar("T")
 
 class TaskThreads:
     def __init__(self) -> None:
-        self._threads = Threads(MOST_IN_HAND + 1, "task")  # and one for tidying
+        self._threads = Threads(MOST_TASKS + PAUSED_TASKS + 1, "task")  # and one for tidying
         self._turn = threading.Lock()
 
     async def run(self, work: Callable[[], T]) -> T:

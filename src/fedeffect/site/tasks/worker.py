@@ -28,10 +28,10 @@ from fedeffect.site.tasks import memory
 from fedeffect.site.tasks.kills import MOST_KILLS, Kills
 from fedeffect.site.tasks.pins import PinLost
 from fedeffect.site.tasks.responder import Held, Responder
-from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, TASK_THREADS, Job, Scheduler, State, by_precedence
+from fedeffect.site.tasks.scheduler import FIRST_RETRY_S, Job, Scheduler, State, by_precedence
 from fedeffect.site.tasks.stopwatch import TICK_S
 from fedeffect.site.tasks.threads import TaskThreads
-from fedeffect.site.tasks.workspaces import Abandoned, memory_share, threads
+from fedeffect.site.tasks.workspaces import Abandoned, memory_share, tasks_at_once
 from fedeffect.site.troubles import TROUBLE, trouble_of
 from fedeffect.support.checkpoints import OverLimit
 from fedeffect.wire.committee import Committee
@@ -39,7 +39,7 @@ from fedeffect.wire.endpoint import Rejected
 
 T = TypeVar("T")
 
-UNSENT_AT_ONCE = 8
+UNSENT_AT_ONCE = 12
 """Tasks in hand or being sent. Summaries must not pile up behind a slow link."""
 ROOM_FOR_TWO, CROWDED, TIGHT = 0.45, 0.7, 0.9
 """Shares of the memory limit: a second task starts only below the first, and pauses above the second. Above
@@ -129,7 +129,7 @@ class Worker:
         task_threads, has_room = 1, False
         with suppress(*TROUBLE):
             if self.in_hand and memory_share(resources := self.home.policy().resources) < ROOM_FOR_TWO:
-                task_threads, has_room = min(TASK_THREADS, threads(resources)), True
+                task_threads, has_room = tasks_at_once(resources), True
         return self.scheduler.take(time.monotonic(), self.in_hand, task_threads, has_room=has_room)
 
     async def _do(self, job: Job) -> None:

@@ -23,6 +23,9 @@ from fedeffect.support.checkpoints import OverLimit
 
 RELEASE = metadata.version("fedeffect")
 
+MOST_TASKS = 6
+"""At once. The node checks and seals for them all, which leaves it time for no more."""
+
 _TABLE_CACHE = "common"
 _FILLING = 0.5  # above this share of the memory limit, freed memory is given back before the room is judged
 _THREADED_ROWS, _THREADED_CODES = 100_000, 5_000_000  # journal/fused-rows.md
@@ -38,6 +41,12 @@ class Abandoned(Exception):
 def threads(resources: Resources) -> int:
     available = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     return min(resources.cores, available or 1)
+
+
+def tasks_at_once(resources: Resources) -> int:
+    """Each has serial stretches, so few leave cores idle. The node itself and the compiler need the rest."""
+    cores = threads(resources)
+    return min(max(3 * cores // 4, min(cores, 2)), MOST_TASKS)
 
 
 def for_size(workspace: Workspace, rows: int, covariates: int) -> Workspace:
@@ -79,7 +88,7 @@ class Workspaces:
         Another release may compute them otherwise, so each release has folders of its own.
         """
         self._folder = folder
-        self._stores: dict[str, WorkStore] = {}
+        self._store = WorkStore()
         folder.mkdir(exist_ok=True)
         for unfinished in folder.rglob(f"{UNFINISHED}*"):
             unfinished.unlink()
@@ -96,12 +105,11 @@ class Workspaces:
         folder = self._folder / _of_release(version) / _name(study)
         folder.mkdir(parents=True, exist_ok=True)
         folder.touch()
-        store = self._stores.setdefault(version, WorkStore(folder.with_name(_TABLE_CACHE)))
+        store = self._store.in_folder(folder.with_name(_TABLE_CACHE))
         return Workspace(folder, threads(resources), checkpoint, store, crowded)
 
     def free_memory(self) -> None:
-        for store in self._stores.values():
-            store.forget()
+        self._store.forget()
 
     def drop(self, study: str) -> None:
         for folder in self._folder.glob(f"*/{_name(study)}"):
@@ -113,10 +121,10 @@ class Workspaces:
             shutil.rmtree(file.parent, ignore_errors=True)
 
     def keep_versions(self, versions: Collection[str]) -> None:
-        for version in self._stores.keys() - versions:
-            del self._stores[version]
+        kept = {self._folder / _of_release(version) for version in versions}
+        self._store.forget(but_for={folder / _TABLE_CACHE for folder in kept})
         for folder in self._folder.iterdir():
-            if folder.name not in map(_of_release, versions):
+            if folder not in kept:
                 shutil.rmtree(folder)
 
     def shrink(self, limit_bytes: int, in_use: Collection[str] = ()) -> None:
