@@ -61,3 +61,13 @@ def test_work_that_a_thread_has_been_given_stays_on_it(tmp_path):
 )
 def test_only_a_large_table_gets_threads(tmp_path, rows, covariates, threads):
     assert for_size(Workspace(tmp_path, threads=4), rows, covariates).threads == threads
+
+
+def test_tables_share_one_allowance_of_memory_but_no_result(tmp_path):
+    site = WorkStore()
+    first, second = site.in_folder(tmp_path / "first"), site.in_folder(tmp_path / "second")
+    assert (first.recall("key", lambda: 1), second.recall("key", lambda: 2)) == (1, 2)
+    site.forget(but_for=[second.folder])
+    assert (first.recall("key", lambda: 3), second.recall("key", lambda: 4)) == (3, 2)
+    first.recall("large", lambda: np.zeros(64 << 20, np.uint8))
+    assert second.recall("key", lambda: 5) == 5

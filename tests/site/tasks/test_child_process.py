@@ -2,6 +2,7 @@
 
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -12,7 +13,7 @@ from fedeffect.planning.planner import first_step, next_step
 from fedeffect.site import answers
 from fedeffect.site.events import Events
 from fedeffect.site.tables.snapshots import Snapshots
-from fedeffect.site.tasks import child_process
+from fedeffect.site.tasks import child_process, memory
 from fedeffect.site.tasks.workspaces import Abandoned
 from tests.site.harness import SITE, Hospital, question, until
 
@@ -133,3 +134,33 @@ async def test_killing_the_node_ends_the_child(site):
             return True
 
     assert await until(has_ended)
+
+
+async def test_a_site_of_many_cores_has_a_child_for_each_task_and_a_study_returns_to_its_own(
+    site, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(child_process, "LEAST_ROWS", 0)
+    monkeypatch.setattr(child_process, "answers", None)  # so that the node cannot step in
+    snapshot = Snapshots(tmp_path / "snapshots", site.home.source()).current()
+    offloader, request = child_process.Offloader(Events()), first_step(question()).request
+    together, reply, used = threading.Barrier(3), child_process._Child.reply, {}
+
+    def noting(child, task, workspace):
+        if workspace.folder not in used:
+            together.wait(60)
+        assert used.setdefault(workspace.folder, child) is child
+        return reply(child, task, workspace)
+
+    def ask(study):
+        workspace = Workspace(tmp_path / study, crowded=lambda: True)
+        return offloader.answer(request, SITE, snapshot, Limits(), workspace, spare=False, at_once=3).summary
+
+    monkeypatch.setattr(child_process._Child, "reply", noting)
+    try:
+        with ThreadPoolExecutor(3) as threads:
+            summaries = [*threads.map(ask, "abc"), *map(ask, "bacb")]
+        pids = {child._shared.pid for child in used.values()}
+        assert len({each.encode() for each in summaries}) == 1 and len(pids) == 3 and pids <= memory.children
+    finally:
+        offloader.rest(0)
+    assert not any(map(psutil.pid_exists, pids)) and pids.isdisjoint(memory.children)
