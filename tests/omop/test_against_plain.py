@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from fedeffect.data.omop import ancestors, census, records, sorting, stored
+from fedeffect.data.omop import ancestors, sorting, tables, records, sorting, stored
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop.events import Cells
 from tests.omop import plain
@@ -120,7 +120,9 @@ def small_batches(monkeypatch):
     monkeypatch.setattr(ancestors, "_BATCH_RECORDS", 7)
     monkeypatch.setattr(ancestors, "_RECORD_BYTES", 1 << 22)  # so that records go to disk, as at a large site
     monkeypatch.setattr(ancestors, "_RUN_ROWS", 16)
-    monkeypatch.setattr(census, "_PAGES", 1)
+    monkeypatch.setattr(sorting, "RUN_ROWS", 300)  # so that a census takes a few people at a time
+    monkeypatch.setattr(tables, "PICKED_ROWS", 300)
+    monkeypatch.setattr(tables, "_SCANNED_ROWS", 300)
     monkeypatch.setattr(sorting, "RUN_ROWS", 128)
     monkeypatch.setattr(records, "_BATCH_ROWS", 7)
     monkeypatch.setattr(stored, "_WHOLE_ENTRIES", 4)
