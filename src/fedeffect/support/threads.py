@@ -62,7 +62,7 @@ class Threads(ThreadPoolExecutor):
 
     def __init__(self, count: int, name: str = "") -> None:
         super().__init__(count, name)
-        all_started = threading.Event()
+        self.count, all_started = count, threading.Event()
         try:
             for _ in range(count):
                 self.submit(all_started.wait)

@@ -52,7 +52,8 @@ def derive(engine: Engine, tables: Tables) -> None:
     calendar = Calendar(_SHIFTED_NEVER if is_shifted else _NEVER)
     store.put("never", np.array([calendar.never]))
     for table in (cdm.DEATH, *filled):
-        whole = [Stretch(store.folder / table.name, [page]) for page in tables.pages(table)]
+        pages = tables.pages(table)
+        whole = [Stretch(store.folder / table.name, pages[at : at + 4]) for at in range(0, len(pages), 4)]
         days, records = added_up(engine.ahead(Stretch.count_days, whole))
         store.put(f"{table.name}.days", days, records)
         is_dated = ~calendar.is_undated(days)

@@ -83,11 +83,15 @@ class Engine:
 
     def append(self, name: str, rows: Any) -> None:
         """Adds Arrow's rows to a table, which is made if it is new."""
-        self._connection.register("given", rows)
-        self.run(
-            f"CREATE TEMP TABLE IF NOT EXISTS {name} AS FROM given LIMIT 0; INSERT INTO {name} FROM given"
-        )
-        self._connection.unregister("given")
+
+        def add() -> None:
+            given = self._connection.from_arrow(rows)
+            try:
+                given.insert_into(name)
+            except duckdb.CatalogException:
+                given.create(name)
+
+        self.watched(add)
 
     def ahead(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
         """As `map`, on threads that keep a few items ahead. The work must run no query."""

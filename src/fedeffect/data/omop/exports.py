@@ -10,7 +10,7 @@ import numpy as np
 
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.store import Store
+from fedeffect.data.omop.store import Page, Store
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import Unreadable
 from fedeffect.exact.sparse import concept_hashes
@@ -29,13 +29,23 @@ def check_one_export(engine: Engine, store: Store, table: CdmTable, filled: Mapp
         return
     by_age = sorted(filled, key=lambda place: place.stat().st_mtime_ns)
     for place in (by_age[0], by_age[-1]):
-        if _is_repeated(engine, table, Tables(store, engine, filled[place]), Tables(store, engine)):
+        part, whole = Tables(store, engine, filled[place]), Tables(store, engine)
+        if _may_meet(whole.pages(table), filled[place]) and _is_repeated(engine, table, part, whole):
             others = some_of((str(each) for each in by_age if each != place), _MOST_NAMED)
             raise Unreadable(
                 f"Most records of {place} are also in {others}, as if one were an earlier export. "
                 'Move that out. If all are current, add `accept = ["repeated parts"]` to [source].',
                 reason=f"The site's table {table.name} seems to hold two exports.",
             )
+
+
+def _may_meet(pages: list[Page], part: int) -> bool:
+    """Whether another part may have any of this one's people."""
+    spans = np.array([(page.part == part, *page.span) for page in pages if page.span], np.int64).reshape(
+        -1, 3
+    )
+    own, others = spans[spans[:, 0] == 1], spans[spans[:, 0] == 0]
+    return bool(len(own) and ((others[:, 1] <= own[:, 2].max()) & (others[:, 2] >= own[:, 1].min())).any())
 
 
 def _is_repeated(engine: Engine, table: CdmTable, part: Tables, whole: Tables) -> bool:

@@ -18,7 +18,7 @@ from fedeffect.data.sources.readers import open_parquet, parquet_batches
 from fedeffect.data.sources.source import Source, TableError, Unreadable, is_text
 from fedeffect.study.table import fold
 
-_BATCH_ROWS = 1 << 17
+_BATCH_ROWS = 1 << 19
 
 
 @contextmanager

@@ -54,6 +54,10 @@ def is_omop(folder: Path) -> bool:
 
 def table_files(folder: Path) -> dict[str, list[Path]]:
     """By the table's name. A table that is not read is not listed."""
+    return {name: [Path(each.path) for each in own] for name, own in _stamps(folder).items()}
+
+
+def _stamps(folder: Path) -> dict[str, list[Stamp]]:
     named: dict[str, dict[Path, str]] = {}
     for path in sorted(folder.iterdir()):
         found = _NAMED.fullmatch(_SUFFIX.sub("", path.name).lower())
@@ -89,7 +93,7 @@ def strays(folder: Path, tables: dict[str, list[Path]]) -> list[Stray]:
 
 def signature(folder: Path) -> list[Stamp]:
     """A value that changes whenever the tables' rows may have."""
-    return [stamp(file) for files in table_files(folder).values() for file in files]
+    return [each for own in _stamps(folder).values() for each in own]
 
 
 def _others(folder: Path, read: set[str]) -> Iterator[Path]:
@@ -116,7 +120,7 @@ def _is_set_aside(name: str) -> bool:
     return name[0] in "._~" or _is_marked_old(re.sub(r"\.([ct]sv|parquet)", "", rest))
 
 
-def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
+def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Stamp]:
     """The table's own file or folder, and its numbered ones. `endings` has what follows the table's name.
 
     What may hold its rows, and cannot be compared with them, is asked about unless it is marked as a copy.
@@ -146,9 +150,10 @@ def _files(folder: Path, name: str, endings: dict[Path, str]) -> list[Path]:
         if not (within := _within(path)):
             raise TableError(f"{path} holds no Parquet or CSV file.")
         files += within
+    stamps = [*map(stamp, files)]
     if files != own:
-        _check(folder, tuple(map(stamp, places)), tuple(map(stamp, files)))
-    return files
+        _check(folder, tuple(map(stamp, places)), tuple(stamps))
+    return stamps
 
 
 def _is_a_note(name: str, path: Path) -> bool:

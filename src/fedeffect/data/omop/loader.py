@@ -5,7 +5,7 @@ allow no study to.
 """
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
@@ -16,8 +16,19 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
-from fedeffect.data.omop import cdm, clocks, databases, derived, exports, fields, files, postgres, strays
-from fedeffect.data.omop.engine import engine
+from fedeffect.data.omop import (
+    cdm,
+    clocks,
+    databases,
+    derived,
+    exports,
+    fields,
+    files,
+    postgres,
+    sorting,
+    strays,
+)
+from fedeffect.data.omop.engine import Engine, engine
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.sorting import Writer
 from fedeffect.data.omop.store import INDEX, Fault, Index, Page, Store, StoredTable
@@ -72,10 +83,9 @@ class _Copy:
     marks: set[str] | None = None
     """As `cells.decimal_marks`, where the mark is in question."""
 
-    def write(self, spelling: fields.Spelling, readings: fields.Readings) -> None:
-        self.pages = [
-            replace(page, part=self.place) for page in self.writer.write(self._typed(spelling, readings))
-        ]
+    def write(self, spelling: fields.Spelling, readings: fields.Readings, spare: sorting.Spare) -> None:
+        written = self.writer.write(self._typed(spelling, readings), sorting.RUN_ROWS, spare)
+        self.pages = [replace(page, part=self.place) for page in written]
 
     def _typed(self, spelling: fields.Spelling, readings: fields.Readings) -> Iterator[Any]:
         table, where, batches = self.reader.table, self.reader.where, self.reader.batches()
@@ -93,7 +103,7 @@ class _Copy:
             self.rows += len(rows)
             if table is cdm.RELATIONSHIP:
                 rows = rows.filter(pc.is_in(rows["kind"], pa.array(cdm.MAPPINGS)))
-            yield self.writer.coded(rows)
+            yield rows
 
     def _note_marks(self, batch: dict[str, Any]) -> None:
         for each in self.reader.table.fields.values() if self.marks != {"."} else ():
@@ -109,11 +119,11 @@ class _Copy:
 def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, object | None]:
     """Fills an empty folder. Also gives the source's `sources.state`, of the very rows that were read."""
     threads = max(min(allowance.threads, allowance.memory_mb // _THREAD_MB), 1)
-    with Threads(threads) as pool:
+    with Threads(threads) as pool, ExitStack() as stack:
         store, writers, copies, state = _read(source, folder, pool)
-        index = store.index
+        index, running = store.index, stack.enter_context(engine(allowance, folder / "spill"))
         if not source.is_database:
-            index.faults.update(_misplaced(store, source, copies, allowance))
+            index.faults.update(_misplaced(store, source, copies, running))
         for name, writer in writers.items():
             if name in index.faults:
                 writer.path.unlink()
@@ -125,8 +135,7 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
                 pages = writer.in_order(index.tables[name].pages, most_rows, pool.map)
                 index.tables[name] = replace(index.tables[name], pages=tuple(pages))
         if index.faults.keys() <= {table.name for table in cdm.EVENTS.values()}:  # or no study can be made
-            with engine(allowance, folder / "spill") as running:
-                derived.derive(running, Tables(store, running))
+            derived.derive(running, Tables(store, running))
     checked.write(folder / INDEX, [msgspec.msgpack.encode(index)])
     return Store(folder, index), state
 
@@ -144,7 +153,7 @@ def _read(
         writers = {each.table.name: Writer(each.table, folder / each.table.name) for each in readers}
         copies = [_Copy(reader, writers[reader.table.name], at) for at, reader in enumerate(readers)]
         each = map if source.is_database else pool.map  # a database has one connection
-        guesses = _write(copies, fields.Spelling.of(source), faults, each)
+        guesses = _write(copies, fields.Spelling.of(source), faults, each, pool)
         parts = tuple(
             pool.map(
                 lambda copy: copy.reader.part(None if copy.reader.table.name in faults else copy.rows), copies
@@ -181,14 +190,24 @@ def _noted(faults: dict[str, Fault], table: str) -> Iterator[None]:
 
 
 def _write(
-    copies: Sequence[_Copy], spelling: fields.Spelling, faults: dict[str, Fault], each: Callable[..., Any]
+    copies: Sequence[_Copy],
+    spelling: fields.Spelling,
+    faults: dict[str, Fault],
+    each: Callable[..., Any],
+    pool: Threads,
 ) -> tuple[Guess, ...]:
     """A part is read again if its times turn out to be on another clock than the settings say."""
+    reading: set[int] = set()
+
+    def spare() -> Threads | None:
+        return pool if 2 * len(reading) <= pool.count else None
 
     def write(copy: _Copy) -> dict[str, Fault]:
         found: dict[str, Fault] = {}
+        reading.add(copy.place)
         with _noted(found, copy.reader.table.name):
-            copy.write(spelling, {})
+            copy.write(spelling, {}, spare)
+        reading.remove(copy.place)
         copy.reader.finish()
         return found
 
@@ -212,12 +231,12 @@ def _write(
             for copy, readings in zip(own, found, strict=True):
                 tallies = copy.tallies
                 if any(tallies[at].differs(read, tallies[at].settings) for at, read in readings.items()):
-                    copy.write(spelling, readings)
+                    copy.write(spelling, readings, spare)
     return tuple(zone_guesses.guesses(weighed))
 
 
 def _misplaced(
-    store: Store, source: Source, copies: Mapping[str, Sequence[_Copy]], allowance: Allowance
+    store: Store, source: Source, copies: Mapping[str, Sequence[_Copy]], running: Engine
 ) -> dict[str, Fault]:
     """The tables that have two exports among their files, or records in a file that is not read."""
     faults: dict[str, Fault] = {}
@@ -226,17 +245,14 @@ def _misplaced(
         return faults
     if not others and all(len(own) == 1 for own in copies.values()):
         return faults
-    with engine(allowance, store.folder / "spill") as running:
-        tables = Tables(store, running)
-        others = strays.of_this_database(running, tables, others, source)
-        for table in (each for each in cdm.TABLES if each.name not in store.index.faults):
-            with _noted(faults, table.name):
-                if "repeated parts" not in source.accept:
-                    places = {
-                        Path(each.reader.where): each.place
-                        for each in copies.get(table.name, ())
-                        if each.rows
-                    }
-                    exports.check_one_export(running, store, table, places)
-                strays.check(running, tables, table, others, source)
+    tables = Tables(store, running)
+    others = strays.of_this_database(running, tables, others, source)
+    for table in (each for each in cdm.TABLES if each.name not in store.index.faults):
+        with _noted(faults, table.name):
+            if "repeated parts" not in source.accept:
+                places = {
+                    Path(each.reader.where): each.place for each in copies.get(table.name, ()) if each.rows
+                }
+                exports.check_one_export(running, store, table, places)
+            strays.check(running, tables, table, others, source)
     return faults

@@ -19,7 +19,9 @@ from fedeffect.data.omop import blocks
 from fedeffect.data.omop.arrays import Places, Whole, ranges
 from fedeffect.data.omop.blocks import Column
 from fedeffect.data.omop.cdm import CdmTable
+from fedeffect.data.omop.codings import Codings
 from fedeffect.data.omop.store import Page
+from fedeffect.data.sources.datetimes import raw
 from fedeffect.exact import native
 
 CODE = "code"
@@ -46,24 +48,31 @@ def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
     has_blanks, words = values.null_count > 0, np.zeros(0, np.int64)
     if values.type == pa.string():
         return Narrow(Column(0), words, values.combine_chunks())
+    chunks = [*filter(len, values.chunks)]
+    arrays = [*map(raw, chunks)]
+    if name == "id" and not has_blanks and _counts_up(arrays):
+        return Narrow(Column(0, base=int(arrays[0][0]), step=1), words, words)
     if values.type == pa.float64():
-        values = pa.chunked_array([each.view(pa.int64()) for each in values.chunks])
-    if name == "id" and not has_blanks and _counts_up(values):
-        return Narrow(Column(0, base=values[0].as_py(), step=1), words, words)
-    least, most = (each.as_py() for each in pc.min_max(values).values())
+        least, most = 0, 2**62
+    elif has_blanks:
+        least, most = (each.as_py() for each in pc.min_max(values).values())
+    else:
+        ends = [int(end) for each in arrays for end in (each.min(), each.max())]
+        least, most = min(ends), max(ends)
     if name == CODE:
         least, most = 0, max(most, 1 << 8)
     elif most - least >= (255 if is_listed else 2**62) or least == -(2**63):
-        coded = values.dictionary_encode()
-        words = np.append(np.zeros(int(has_blanks), np.int64), coded.chunks[-1].dictionary.to_numpy())
-        values = pa.chunked_array([each.indices for each in coded.chunks])
+        codings = Codings()
+        arrays = [codings.codes(filled(each)) for each in chunks]
+        words = np.append(np.zeros(int(has_blanks), np.int64), codings.pairs()[0])
         least, most = 0, len(words) - 1 - has_blanks
     base, at = least - has_blanks, 0
     cells = np.empty(len(values) * (most > base), np.min_scalar_type(most - base))
-    for chunk in filter(len, values.chunks) if len(cells) else ():
+    for chunk, array in zip(chunks, arrays, strict=True) if len(cells) else ():
         own, at = cells[at : at + len(chunk)], at + len(chunk)
-        np.copyto(own, _raw(chunk), "unsafe")
-        own -= np.array(base).astype(own.dtype)
+        np.copyto(own, array, "unsafe")
+        if base:
+            own -= np.array(base).astype(own.dtype)
         if chunk.null_count:
             own *= _bits(chunk.is_valid())
     return Narrow(Column(0, base=base, most=most - base, has_blanks=has_blanks), words, cells)
@@ -115,24 +124,17 @@ def _taken(given: Narrow, rows: range | Whole) -> Narrow:
     return Narrow(Column(sink.tell()), words, np.frombuffer(sink.getvalue(), np.uint8))
 
 
-def _counts_up(values: Any) -> bool:
-    if values[-1].as_py() - values[0].as_py() != len(values) - 1:
-        return False
-    chunks = [*map(_raw, filter(len, values.chunks))]
-    return all((each[1:] > each[:-1]).all() for each in chunks) and all(
-        a[-1] < b[0] for a, b in pairwise(chunks)
+def _counts_up(arrays: list[NDArray[Any]]) -> bool:
+    return (
+        int(arrays[-1][-1]) - int(arrays[0][0]) == sum(map(len, arrays)) - 1
+        and all((each[1:] > each[:-1]).all() for each in arrays)
+        and all(a[-1] < b[0] for a, b in pairwise(arrays))
     )
 
 
-def filled(numbers: Any) -> Whole:
-    """Arrow's, with 0 for a blank."""
-    return np.asarray((numbers.fill_null(0) if numbers.null_count else numbers).to_numpy(), np.int64)
-
-
-def _raw(numbers: Any) -> NDArray[Any]:
-    """A blank has any value."""
-    width = numbers.type.byte_width
-    return np.frombuffer(numbers.buffers()[1], f"i{width}", len(numbers), numbers.offset * width)
+def filled(numbers: Any) -> NDArray[Any]:
+    """The bits of one array of Arrow's, with 0 for a blank."""
+    return raw(numbers) * _bits(numbers.is_valid()) if numbers.null_count else raw(numbers)
 
 
 def _bits(flags: Any) -> NDArray[np.uint8]:

@@ -6,7 +6,8 @@ that is all. Otherwise the runs are merged.
 
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import pairwise
+from concurrent.futures import Executor
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +31,7 @@ FAN_IN = 256
 _KEY_ROWS = 16  # that a key counts for in a page, since all its keys are read to find one
 _SAMPLED = 256  # rows, for each key that shows where to cut runs
 
+Spare = Callable[[], Executor | None]
 Map = Callable[..., Iterable[Any]]
 
 
@@ -49,51 +51,64 @@ class Writer:
         self._size = 0
         path.touch()
 
-    def coded(self, rows: Any) -> Any:
-        """An event's concept and source concept become one code."""
-        if not self.table.is_coded:
-            return rows
-        given = [name for name in ("concept", "source") if name in rows.column_names]
-        ids = [pages.filled(each) for each in rows.select(given)]
-        codes = self.codings.codes(ids[0], ids[1] if ids[1:] else None)
-        return rows.drop_columns(given).append_column(CODE, pa.array(codes))
+    def write(self, batches: Iterable[Any], most_rows: float, spare: Spare = lambda: None) -> list[Page]:
+        """If there is a `spare` thread, it writes each run while the next is read."""
+        written: list[Page] = []
+        future, last = None, list[Any]()
+        for run in chain(self._cut(batches, most_rows), [[]]):
+            checkpoints.check()
+            if future:
+                written += self._run(last) if future.cancel() else future.result()
+            future, last = pool.submit(self._run, run) if run and (pool := spare()) else None, run
+            if run and not future:
+                written += self._run(run)
+        return written
 
-    def write(self, batches: Iterable[Any], most_rows: float | None = None) -> Iterator[Page]:
+    def _cut(self, batches: Iterable[Any], most_rows: float) -> Iterator[list[Any]]:
         """A run ends with the last row of a key, if the next is in sight."""
         waiting, count = [], 0
         for batch in batches:
             waiting.append(batch)
-            if (count := count + len(batch)) >= (most_rows or RUN_ROWS):
+            if (count := count + len(batch)) >= most_rows:
                 keys = batch[self.table.key or 0]
                 is_cut = self.table.key and not keys.null_count and len(keys)
                 cut = run_starts(keys.to_numpy())[-1] if is_cut else 0
                 cut = cut or len(batch)
-                yield from self._run([*waiting[:-1], batch[:cut]])
-                waiting, count = [batch[cut:]], len(batch) - cut
+                run, waiting, count = [*waiting[:-1], batch[:cut]], [batch[cut:]], len(batch) - cut
+                yield run
         if count:
-            yield from self._run(waiting)
+            yield waiting
 
-    def _run(self, batches: list[Any]) -> Iterator[Page]:
-        checkpoints.check()
-        rows, key = pa.concat_tables(batches, promote_options="permissive"), self.table.key
+    def _coded(self, rows: Any) -> Any:
+        """An event's concept and source concept become one code."""
+        if not (self.table.is_coded and "concept" in rows.column_names):
+            return rows
+        given = [name for name in ("concept", "source") if name in rows.column_names]
+        codes = [
+            self.codings.codes(*map(pages.filled, each.columns)) for each in rows.select(given).to_batches()
+        ]
+        return rows.drop_columns(given).append_column(CODE, pa.chunked_array(codes, pa.int32()))
+
+    def _run(self, batches: list[Any]) -> list[Page]:
+        rows, key = self._coded(pa.concat_tables(batches, promote_options="permissive")), self.table.key
         batches.clear()
+        written = []
         if keyless := rows[key].null_count if key else len(rows):
-            own = rows.filter(rows[key].is_null()) if key else rows
-            yield pages.encode(self._narrowed(own), range(keyless), None, np.array([keyless]), self._append)
+            columns = self._narrowed(rows.filter(rows[key].is_null()) if key else rows)
+            written.append(pages.encode(columns, range(keyless), None, np.array([keyless]), self._append))
             if keyless == len(rows):
-                return
+                return written
             rows = rows.filter(rows[key].is_valid())
-        keys, columns = pages.filled(rows[key]), self._narrowed(rows)
+        (keys, starts, order), columns = _sorted(rows[key]), self._narrowed(rows)
         del rows
-        order: range | Whole = range(len(keys))
-        if (keys[1:] < keys[:-1]).any():
-            keys = keys.take(order := _order(keys))
-        starts = np.append(run_starts(keys), len(keys))
         weights = starts + np.arange(len(starts)) * _KEY_ROWS * (not self._has_text)
         size = TEXT_ROWS if self._has_text else -(-weights[-1] // max(weights[-1] // RUN_ROWS, 1))
         for piece in pieces_of(weights, size):
             own = starts[piece.start : piece.stop + 1]
-            yield pages.encode(columns, order[own[0] : own[-1]], keys[own[:-1]], np.diff(own), self._append)
+            written.append(
+                pages.encode(columns, order[own[0] : own[-1]], keys[piece], np.diff(own), self._append)
+            )
+        return written
 
     def _narrowed(self, rows: Any) -> dict[str, Narrow]:
         return {
@@ -127,7 +142,7 @@ class Writer:
             merges = -(-len(runs) // FAN_IN)
             groups = ([page for run in runs[at::merges] for page in run] for at in range(merges))
             runs = [self._merged(former, group, most_rows >> 2 * self._has_text, each) for group in groups]
-            keyless = [*self.write(self._rows(former, page, 0, page.keys, 0) for page in keyless)]
+            keyless = self.write((self._rows(former, page, 0, page.keys, 0) for page in keyless), RUN_ROWS)
             former.unlink()
             if merges <= 1:
                 return [page for run in runs for page in run] + keyless
@@ -152,7 +167,7 @@ class Writer:
 
         def of_range(at: int) -> list[Page]:
             batches = (self._rows(path, *own) for own in ranged[at])
-            return [*self.write(batches, most_rows if firsts[at] in huge else np.inf)]
+            return self.write(batches, most_rows if firsts[at] in huge else np.inf)
 
         return [page for own in each(of_range, range(len(firsts))) for page in own]
 
@@ -180,6 +195,21 @@ def _runs(written: Sequence[Page]) -> list[list[Page]]:
         runs[-1].append(page)
         last = page.span[1]
     return runs
+
+
+def _sorted(given: Any) -> tuple[Whole, Whole, range | Whole]:
+    """The different keys among Arrow's, where each starts, and the order of the rows."""
+    chunks, keys, starts, count = [*map(pages.filled, filter(len, given.chunks))], [], [], 0
+    for chunk in chunks:
+        keys.append(chunk.take(own := run_starts(chunk)))
+        starts.append(own + count)
+        count += len(chunk)
+        if (keys[-1][1:] < keys[-1][:-1]).any() or (keys[1:] and keys[-1][0] < keys[-2][-1]):
+            rows = np.concatenate(chunks, dtype=np.int64)
+            own = run_starts(rows := rows.take(order := _order(rows)))
+            return rows[own], np.append(own, len(rows)), order
+    own = run_starts(found := np.concatenate(keys, dtype=np.int64))
+    return found[own], np.append(np.concatenate(starts)[own], count), range(count)
 
 
 def _order(keys: Whole) -> Whole:

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from fedeffect.data.sources import zone_rules
 
@@ -83,6 +84,12 @@ def _on_clock(instants: Any, zone: str) -> Any:
     return pc.add(instants, pa.array(ahead, TIME))
 
 
+def raw(numbers: Any) -> NDArray[Any]:
+    """The bits of one array of Arrow's, as whole numbers. A blank has any value."""
+    width = numbers.type.byte_width
+    return np.frombuffer(numbers.buffers()[1], f"i{width}", len(numbers), numbers.offset * width)
+
+
 def within_time(cells: Any) -> Any:
     unit = getattr(cells.type, "unit", "ms")
     if unit not in _TICKS:  # nanoseconds cannot reach so far
@@ -91,7 +98,8 @@ def within_time(cells: Any) -> Any:
     day = 1 if is_days else 86_400 * _TICKS[unit]
     ticks = cells.view(pa.int32() if is_days else pa.int64())
     first, last = (day * int(np.datetime64(date).astype(int)) for date in (FIRST_DATE, LAST_DATE))
-    if all(first <= (each.as_py() or 0) <= last for each in pc.min_max(ticks).values()):
+    chunks = ticks.chunks if isinstance(ticks, pa.ChunkedArray) else [ticks]
+    if all(first <= each.min() and each.max() <= last for each in map(raw, filter(len, chunks))):
         return cells
     ticks = pc.if_else(pc.less(ticks, first), pa.scalar(first, ticks.type), ticks)
     return pc.if_else(pc.less(ticks, last + day), ticks, pa.scalar(last, ticks.type)).view(cells.type)

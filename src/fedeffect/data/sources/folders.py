@@ -32,15 +32,15 @@ def walk(folder: Path, within: tuple[str, ...] = ()) -> Iterator[Path]:
     if (folder / delta.LOG).is_dir():
         yield delta.latest_commit(folder)
         return
-    paths = sorted(folder.iterdir())
-    shown = [path for path in paths if path.name[0] not in "._" or (path.name[0] == "_" and "=" in path.name)]
-    if (folder / "_temporary" / "0").is_dir() and folder / _FINISHED not in paths:
+    with os.scandir(folder) as listing:  # which tells folders from files with no further call
+        entries = {each.name: each for each in listing}
+    if (folder / "_temporary" / "0").is_dir() and _FINISHED not in entries:
         raise TableError(
             f"{folder / '_temporary'} is left over from an unfinished job of Spark or Hadoop. If the table "
             "is whole without its files, remove it."
         )
-    for path in shown:
-        yield from walk(path, (*within, real)) if path.is_dir() else [path]
+    for name in sorted(name for name in entries if name[0] not in "._" or (name[0] == "_" and "=" in name)):
+        yield from walk(folder / name, (*within, real)) if entries[name].is_dir() else [folder / name]
 
 
 def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQUET_SUFFIXES) -> None:

@@ -85,20 +85,60 @@ FUNCTION(take_ranges, "Bc qr qr Bo!") {
     return DONE;
 }
 
-/* `slots` is a hash table of the first `count` pairs' numbers, from 1. It stops if there is no room for a pair,
- * and gives how many it has numbered. There may be no seconds, which are then 0. */
-FUNCTION(number_pairs, "qn qm q1! is! qp2! in!") {
-    const int64_t *firsts = ARRAY(0), *seconds = SIZE('m') ? ARRAY(1) : NULL;
+ALWAYS_INLINE int64_t id_at(const void *ids, const Size width, Size row) {
+    return width == 4 ? ((const int32_t *)ids)[row] : width == 8 ? ((const int64_t *)ids)[row] : 0;
+}
+
+#define SLOT_OF(first, second) (((uint64_t)(first) + (uint64_t)(second) * 0xD6E8FEB86659FD93u) * 0x9E3779B97F4A7C15u >> shift)
+
+ALWAYS_INLINE Status find_pairs_by(Call *call, const Size first_width, const Size second_width) {
+    const void *firsts = ARRAY(0), *seconds = ARRAY(1);
+    const int32_t *slots = ARRAY(2);
+    const int64_t(*pairs)[2] = ARRAY(3);
+    int32_t *restrict numbers = ARRAY(4), doubted[256];
+    const Size mask = SIZE('s') - 1, known = SIZE('p'), given = SIZE('n'), shift = __builtin_clzll(mask);
+    for (Size start = 0; start < given; start += 256) {
+        Size count = 0;
+        for (Size i = start; i < start + 256 && i < given; i++) { /* with no branch, which most need not have */
+            const int64_t first = id_at(firsts, first_width, i), second = id_at(seconds, second_width, i);
+            const uint32_t held = slots[SLOT_OF(first, second)] - 1, number = numbers[i] = held < known ? held : 0;
+            doubted[count] = i - start, count += (pairs[number][0] != first) | (pairs[number][1] != second);
+        }
+        while (count--) {
+            const Size i = start + doubted[count];
+            const int64_t first = id_at(firsts, first_width, i), second = id_at(seconds, second_width, i);
+            numbers[i] = -1;
+            for (Size at = SLOT_OF(first, second), tries = mask; tries--; at = (at + 1) & mask) {
+                const uint32_t number = slots[at] - 1;
+                if (number >= known) break;
+                if (pairs[number][0] == first && pairs[number][1] == second) numbers[i] = number, tries = 0;
+            }
+            call->result += numbers[i] < 0;
+        }
+    }
+    return DONE;
+}
+
+/* `slots` is a hash table of pairs' numbers, from 1. Another thread may be adding later pairs than these. One that
+ * is not found has the number -1, and it gives how many. There may be no seconds, which are then 0. */
+FUNCTION(find_pairs, "Ba Bb is qp2 in!") {
+    CHECK(SIZE('n') && SIZE('p') && SIZE('s') > 1 && !(SIZE('s') & (SIZE('s') - 1)));
+    const Size first_width = SIZE('a') / SIZE('n'), second_width = SIZE('b') / SIZE('n');
+    if (second_width) return find_pairs_by(call, first_width, second_width);
+    return first_width == 4 ? find_pairs_by(call, 4, 0) : find_pairs_by(call, first_width, 0);
+}
+
+/* Adds pairs to the first `count`. It stops if there is no room for one, and gives how many it has numbered. */
+FUNCTION(number_pairs, "qn qn q1! is! qp2! in!") {
+    const int64_t *firsts = ARRAY(0), *seconds = ARRAY(1);
     int32_t *restrict slots = ARRAY(3), *restrict numbers = ARRAY(5);
     int64_t(*restrict pairs)[2] = ARRAY(4);
     Size count = *(int64_t *)ARRAY(2), i = 0;
     const Size mask = SIZE('s') - 1, given = SIZE('n'), room = SIZE('p');
     CHECK(count >= 0 && count <= room && room < mask && mask <= INT32_MAX && !(mask & (mask + 1)));
-    CHECK(!seconds || SIZE('m') == given);
     for (const int shift = __builtin_clzll(mask); i < given && count < room; i++) {
-        const int64_t first = firsts[i], second = seconds ? seconds[i] : 0;
-        Size at = ((uint64_t)first + (uint64_t)second * 0xD6E8FEB86659FD93u) * 0x9E3779B97F4A7C15u >> shift;
-        for (Size tries = 0;; at = (at + 1) & mask) {
+        const int64_t first = firsts[i], second = seconds[i];
+        for (Size at = SLOT_OF(first, second), tries = 0;; at = (at + 1) & mask) {
             if (!slots[at]) pairs[count][0] = first, pairs[count][1] = second, slots[at] = ++count;
             const int32_t number = numbers[i] = slots[at] - 1;
             CHECK(IS_BELOW(number, count) && tries++ <= mask);
