@@ -67,18 +67,13 @@ class Histories:
 
     def __init__(self, engine: Engine, store: Store, rows: int) -> None:
         self._engine, self._store, self._rows = engine, store, rows
-        self._is_held = np.zeros(store.arrays("concepts").size, bool)
+        self.is_held = np.zeros(store.arrays("concepts").size, bool)
         self._waiting, self._count = list[Run](), 0
         self._spilt: list[Iterator[Run]] = []
 
-    def noted(self, rows: Whole, lengths: Whole, entries: Entries) -> Run:
-        """So many entries for each row, with places among the store's `concepts`. Safe for any thread."""
-        self._is_held.put(entries >> WINDOW_BITS, True)
-        return Run(rows[lengths > 0], lengths[lengths > 0], entries.copy())
-
     def add(self, rows: Whole, lengths: Whole, entries: Entries) -> None:
-        """As they were `noted`."""
-        self._waiting.append(Run(rows, lengths, entries))
+        """So many entries for each row. Their places are among the store's `concepts`, and marked in `is_held`."""
+        self._waiting.append(Run(rows[lengths > 0], lengths[lengths > 0], entries))
         self._count += len(entries)
         if self._count * _RECORD_BYTES > self._engine.memory_bytes:
             path, (rows, lengths, entries) = (
@@ -112,7 +107,7 @@ class Histories:
 
     def write(self, left_out: Whole, folder: Path) -> None:
         """No concept that is `left_out` counts as an ancestor."""
-        concepts, ancestry = ancestry_of(self._store, self._is_held, left_out)
+        concepts, ancestry = ancestry_of(self._store, self.is_held, left_out)
         lengths = [np.zeros(1, np.int64)]
 
         def entries() -> Iterator[Entries]:

@@ -13,13 +13,13 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.ancestors import Histories, Run
+from fedeffect.data.omop.ancestors import Histories
 from fedeffect.data.omop.arrays import Places, Whole, run_starts
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
 from fedeffect.data.omop.history import WINDOW_BITS, Entries
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.omop.tables import Picks, Tables
+from fedeffect.data.omop.tables import Flags, Picks, Tables
 from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.domains import DOMAINS, Domain
@@ -57,8 +57,9 @@ def read_covariates(
         known = np.maximum(known_on - 1, design.last_baseline_day(domain)).clip(max=last)
         days = day0 + np.maximum(observed_from, first), day0 + known
 
-        def count(picks: Picks) -> tuple[Whole, Whole, Run, Any]:
-            own, kept, entries = _in_windows(picks, places, bits.astype(np.uint8), day0[picks.places] + first)
+        def count(picks: Picks) -> tuple[Whole, Whole, Entries, Any]:
+            origins = day0[picks.places] + first
+            own, kept, entries = _in_windows(picks, places, bits.astype(np.uint8), origins, histories.is_held)
             found = _MEASURED.empty_table()
             if domain == "measurement":
                 picks = picks.only(kept)
@@ -66,11 +67,11 @@ def read_covariates(
                 columns = row[picks.places][picks.owners], concepts[picks.meanings], picks.days, *numbers
                 found = pa.table([*columns], schema=_MEASURED)
                 found = found.filter(found["value"].is_valid())
-            return picks.places, own[:2], histories.noted(row[picks.places], own[2], entries), found
+            return picks.places, own, entries, found
 
-        for at, own, run, found in tables.each(count, table, people, ~np.isin(concepts, barred), days):
-            counts[:, at] += own
-            histories.add(*run)
+        for at, own, entries, found in tables.each(count, table, people, ~np.isin(concepts, barred), days):
+            counts[:, at] += own[:2]
+            histories.add(row[at], own[2], entries)
             yield found
         records, lacking = counts[:, run_starts(people)]
         if patients := np.count_nonzero(records):
@@ -89,20 +90,22 @@ def read_covariates(
 
 
 def _in_windows(
-    picks: Picks, places: Places, bits: NDArray[np.uint8], origins: Whole
+    picks: Picks, places: Places, bits: NDArray[np.uint8], origins: Whole, is_held: Flags
 ) -> tuple[Whole, Places, Entries]:
     """Each owner's records in any window, unmapped ones and covariates. Then the last, and their entries.
 
     `bits` has the windows of each day from an owner's origin. A meaning that is no covariate has no place.
+    The places that are kept are marked in `is_held`.
     """
     if native.kernels:
         counts = np.zeros((3, len(origins)), np.int64)
         kept, entries = np.empty(len(picks.rows), np.int32), np.empty(len(picks.rows), np.uint32)
         given = native.dense(picks.owners, picks.meanings, picks.days, places, bits, origins)
-        count = native.kernels.count_in_windows(*given, counts, kept, entries)
+        count = native.kernels.count_in_windows(*given, counts, kept, entries, is_held)
         return counts, kept[:count], entries[:count]
     windows, own = bits[picks.days - origins[picks.owners]], places[picks.meanings]
     kinds = (windows > 0) & np.array([own == own, own == _UNMAPPED, own >= 0])
     counts = np.array([np.bincount(picks.owners[each], minlength=len(origins)) for each in kinds])
     kept = np.flatnonzero(kinds[2]).astype(np.int32)
+    is_held[own[kept]] = True
     return counts, kept, own[kept].astype(np.uint32) << WINDOW_BITS | windows[kept]

@@ -193,11 +193,14 @@ def _judge_results(engine: Engine, tables: Tables, design: Design, name: str) ->
 
 def _miss_posthumous(engine: Engine, tables: Tables, is_outcome: str) -> None:
     """Records that bunch just after a death were coded late, or else the death is dated by its month."""
-    days = cdm.DAYS_AFTER_DEATH
+    days, dead = (
+        cdm.DAYS_AFTER_DEATH,
+        tables.read(cdm.DEATH, Among("person", "SELECT DISTINCT person FROM found")),
+    )
     engine.run(
         f"""UPDATE found SET missed = 'posthumous records', day = death FROM (
             SELECT found.rowid AS id, death, day::BIGINT - death <= {days} AS is_soon
-            FROM found JOIN {_deaths(tables)} USING (person)
+            FROM found JOIN (SELECT person, min(day) AS death FROM {dead} GROUP BY person) USING (person)
             WHERE {is_outcome} AND missed IS NULL AND day::BIGINT - death BETWEEN 1 AND {2 * days}
             QUALIFY avg(is_soon::INT) OVER (PARTITION BY place) > 2 / 3
         ) WHERE found.rowid = id AND is_soon"""
@@ -225,10 +228,6 @@ def _doubt_ends(engine: Engine, design: Design) -> None:
             WHERE {is_lasting} WINDOW own AS (PARTITION BY place, person)
         ) WHERE reason IS NOT NULL"""
     )
-
-
-def _deaths(tables: Tables) -> str:
-    return f"(SELECT person, min(day) AS death FROM {tables.read(cdm.DEATH)} GROUP BY person)"
 
 
 def refine(engine: Engine, scope: SiteScope, design: Design, names: Collection[str]) -> None:

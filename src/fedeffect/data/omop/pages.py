@@ -28,6 +28,7 @@ CODE = "code"
 """The column of an event's `Codings`, which stands for its concept and its source concept."""
 NO_DAY = -(2**31)
 EVER = 2**40
+_ALL = np.ones(1 << 16, bool)
 _ZSTD = pa.ipc.IpcWriteOptions(compression="zstd")
 
 
@@ -226,23 +227,32 @@ class Excerpt(NamedTuple):
     days: NDArray[Any]
     day_origin: int
 
-    def pick(self, own: Whole, wanted: NDArray[np.bool_], earliest: Whole, latest: Whole) -> Places:
+    def pick(self, own: Whole, wanted: NDArray[np.bool_] | None, earliest: Whole, latest: Whole) -> Places:
         """The rows of the keys at these places whose codes are wanted, and whose days lie between that key's.
 
         It gives four arrays: the rows, their keys' places in `own`, their codes and their days. `wanted` must
-        be long enough for any code of two bytes.
+        be long enough for any code of two bytes, or else None for all.
         """
         firsts, stops, origins = self.starts[own], self.starts[own + 1], self.origins[own]
         lengths = stops - firsts
         if native.kernels:
             found = np.empty((4, lengths.sum()), np.int32)
             cells = self.codes.view(np.uint8), self.days.view(np.uint8)
-            layout = np.array([self.starts[-1], self.day_origin], np.int64)
-            given = firsts, stops, origins, earliest, latest, *cells, wanted, layout
+            layout = np.array([self.starts[-1], self.day_origin, wanted is None], np.int64)
+            given = (
+                firsts,
+                stops,
+                origins,
+                earliest,
+                latest,
+                *cells,
+                _ALL if wanted is None else wanted,
+                layout,
+            )
             picked = found[:, : native.kernels.pick_rows(*given, found)]
             return picked if 2 * picked.size > found.size else picked.copy()  # or a few would hold it all
         at, owners = ranges(firsts, lengths), np.repeat(np.arange(len(own)), lengths)
         codes, days = (each[at] if len(each) else np.zeros_like(at) for each in (self.codes, self.days))
         days = np.where(days, days.astype(np.int64) + self.day_origin, NO_DAY)
-        is_kept = wanted[codes] & (days >= earliest[owners]) & (days <= latest[owners])
+        is_kept = (wanted is None or wanted[codes]) & (days >= earliest[owners]) & (days <= latest[owners])
         return np.array([each[is_kept] for each in (ranges(origins, lengths), owners, codes, days)], np.int32)

@@ -27,7 +27,13 @@ def observe(engine: Engine, tables: Tables, among: Among, dated: Iterable[cdm.Cd
     if unended:
         end = _end_of_data(engine, tables, among, dated)
         engine.run(f"UPDATE periods SET last_day = greatest(first_day, $last) WHERE {_IS_OPEN}", last=end)
-    engine.run(f"CREATE TEMP TABLE observed AS {merged('FROM periods', '0')}")
+    several = "FROM periods WHERE person IN (FROM several)"  # few have several, and merging costs much
+    engine.run(
+        f"""CREATE TEMP TABLE observed AS
+        WITH several AS (SELECT person FROM periods GROUP BY person HAVING count(*) > 1)
+        SELECT person, first_day, last_day FROM periods ANTI JOIN several USING (person)
+        WHERE first_day <= last_day UNION ALL ({merged(several, "0")})"""
+    )
     return int(unended)
 
 

@@ -142,6 +142,7 @@ class Tables:
         if has_several := codes[-1] < len(codes) - 1:
             firsts = np.append(run_starts(codes), len(codes))
         by_code[codes[wanted]] = True
+        sought = None if wanted.all() else by_code
         path, given = self.store.folder / table.name, self.pages(table) if wanted.any() else []
 
         def pieces() -> Iterator[tuple[Excerpt, Whole, Whole]]:
@@ -155,7 +156,7 @@ class Tables:
         def of_piece(piece: tuple[Excerpt, Whole, Whole]) -> list[T]:
             excerpt, at, own = piece
             ends = (days[0][at], days[1][at]) if days else (np.full(len(at), -EVER), np.full(len(at), EVER))
-            return worked(Picks(excerpt.stretch, excerpt.keys[own], at, *excerpt.pick(own, by_code, *ends)))
+            return worked(Picks(excerpt.stretch, excerpt.keys[own], at, *excerpt.pick(own, sought, *ends)))
 
         def searched(own: list[Page]) -> list[T]:
             held, rows, *found = (stretch := Stretch(path, own)).find(by_code)
@@ -173,7 +174,7 @@ class Tables:
             picks = picks if picks.stretch.pages[0].span else picks._replace(keys=None)
             return [work(picks)] if len(picks.rows) else []
 
-        if keys is None and given and not wanted.all():
+        if keys is None and given and sought is not None:
             probed = given[len(given) // 2]
             cells, _ = Stretch(path, [probed]).whole(pages.CODE, np.arange(min(probed.rows, _PROBED_ROWS)))
             share = max(4 * by_code[cells].mean(), PICKED_ROWS / _SCANNED_ROWS)

@@ -1,12 +1,15 @@
 /* Passes over the records in a site's store. Each is defined by the function in data/omop that calls it, and
  * checks each index as it is used. A cell has 0 to 4 bytes. */
-#define DAY_AT(row) (cell_at(day_cells, day_width, row) ? cell_at(day_cells, day_width, row) + base : INT32_MIN)
+#define DAY_AT(row) (cell_at(day_cells, day_width, row) ? (int32_t)(cell_at(day_cells, day_width, row) + base) : INT32_MIN)
+#define PICK(at, row)                                                                                         \
+    (rows[at] = (int32_t)(row) + shift, owners[at] = owner, days[at] = DAY_AT(row), codes[at] = cell_at(code_cells, code_width, row))
 
 ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_width) {
     const int64_t *firsts = ARRAY(0), *stops = ARRAY(1), *origins = ARRAY(2), *earliest = ARRAY(3), *latest = ARRAY(4);
     const void *code_cells = ARRAY(5), *day_cells = ARRAY(6);
     const uint8_t *wanted = ARRAY(7);
-    const int64_t *layout = ARRAY(8), held = layout[0], base = layout[1];
+    const int64_t *layout = ARRAY(8), held = layout[0], wants_all = layout[2];
+    const uint32_t base = layout[1];
     const Size room = SIZE('n'), known = SIZE('w');
     int32_t *restrict rows = ARRAY(9), *restrict owners = rows + room, *restrict codes = owners + room;
     int32_t *restrict days = codes + room;
@@ -17,32 +20,40 @@ ALWAYS_INLINE Status pick_by(Call *call, const Size code_width, const Size day_w
         const int32_t shift = origins[owner] - first;
         /* Rows are marked before any is written: a store whose address waits for a load holds up later loads. */
         for (int64_t start = first; start < stop; start += 64) {
-            const int64_t end = start + 64 < stop ? start + 64 : stop;
-            uint64_t marks = 0, timely = 0;
+            const Size length = stop - start < 64 ? stop - start : 64;
+            const uint64_t all = UINT64_MAX >> (64 - length);
+            uint64_t marks = all;
+            if (!wants_all) {
+                marks = 0;
 #pragma GCC unroll 8
-            for (int64_t row = end - 1; row >= start; row--) {
-                const uint32_t code = cell_at(code_cells, code_width, row);
-                CHECK(code_width == 2 || code < known);
-                marks = 2 * marks + wanted[code];
+                for (int64_t row = start + length - 1; row >= start; row--) {
+                    const uint32_t code = cell_at(code_cells, code_width, row);
+                    CHECK(code_width == 2 || code < known);
+                    marks = 2 * marks + wanted[code];
+                }
             }
-            marks &= UINT64_MAX >> (start + 64 - end);
             if (low > INT32_MIN || high < INT32_MAX) {
-                for (int64_t row = end - 1; row >= start; row--)
-                    timely = 2 * timely + ((DAY_AT(row) >= low) & (DAY_AT(row) <= high));
-                marks &= timely;
+                const int32_t least = low < INT32_MIN ? INT32_MIN : low, most = high > INT32_MAX ? INT32_MAX : high;
+                uint8_t is_timely[64] = {0};
+                uint64_t timely = 0, eight;
+                for (Size i = 0; i < length; i++) is_timely[i] = (DAY_AT(start + i) >= least) & (DAY_AT(start + i) <= most);
+                for (int at = 0; at < 64; at += 8) /* the product gathers a bit from each byte */
+                    memcpy(&eight, is_timely + at, 8), timely |= eight * 0x0102040810204080u >> 56 << at;
+                marks &= low <= INT32_MAX && high >= INT32_MIN ? timely : 0;
             }
-            for (; marks; marks &= marks - 1, count++) {
-                const int64_t row = start + __builtin_ctzll(marks);
-                rows[count] = row + shift, owners[count] = owner, days[count] = DAY_AT(row);
-                codes[count] = cell_at(code_cells, code_width, row);
-            }
+            if (marks == all) {
+#pragma GCC ivdep
+                for (Size i = 0; i < length; i++) PICK(count + i, start + i);
+                count += length;
+            } else
+                for (; marks; marks &= marks - 1, count++) PICK(count, start + __builtin_ctzll(marks));
         }
     }
     call->result = count;
     return DONE;
 }
 
-FUNCTION(pick_rows, "qr qr qr qr qr Bc Bd ?w q2 i4n!") {
+FUNCTION(pick_rows, "qr qr qr qr qr Bc Bd ?w q3 i4n!") {
     const Size held = ((int64_t *)ARRAY(8))[0];
     CHECK(held > 0 && held <= INT32_MAX && SIZE('r') <= INT32_MAX && SIZE('w') > UINT16_MAX);
     const Size code_width = SIZE('c') / held, day_width = SIZE('d') / held;
@@ -258,13 +269,14 @@ FUNCTION(count_at_risk, "in in in ?m ?d q1 qw qw qw! q2d!") {
 }
 
 /* A meaning's place is -1 if it is no covariate, and -2 if it is unmapped too. */
-FUNCTION(count_in_windows, "in in in im Bd qw q3w! in! In!") {
+FUNCTION(count_in_windows, "in in in im Bd qw q3w! in! In! ?h!") {
     const int32_t *owners = ARRAY(0), *meanings = ARRAY(1), *days = ARRAY(2), *places = ARRAY(3);
     const uint8_t *bits = ARRAY(4);
     const int64_t *origins = ARRAY(5);
     int64_t *counts = ARRAY(6);
     int32_t *restrict kept = ARRAY(7);
     uint32_t *restrict entries = ARRAY(8);
+    uint8_t *restrict is_held = ARRAY(9);
     const Size given = SIZE('n'), span = SIZE('d');
     Size count = 0;
     CHECK(all_below(owners, given, SIZE('w')) && all_below(meanings, given, SIZE('m')));
@@ -278,6 +290,11 @@ FUNCTION(count_in_windows, "in in in im Bd qw q3w! in! In!") {
             if (windows && place >= 0) kept[count] = at, entries[count++] = (uint32_t)place << WINDOW_BITS | windows;
         }
         counts[owner] += records, counts[SIZE('w') + owner] += unmapped, counts[2 * SIZE('w') + owner] += count - earlier;
+    }
+    for (Size i = 0; i < count; i++) {
+        const uint32_t place = entries[i] >> WINDOW_BITS;
+        CHECK(place < SIZE('h'));
+        if (!is_held[place]) is_held[place] = 1; /* other threads share it */
     }
     call->result = count;
     return DONE;
