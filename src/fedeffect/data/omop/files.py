@@ -4,6 +4,7 @@ import datetime
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from fedeffect.data.sources.source import Source, TableError, Unreadable, is_tex
 from fedeffect.study.table import fold
 
 _BATCH_ROWS = 1 << 19
+_JOINED = 3  # blocks of text, since each different date is read once in a batch
 
 
 @contextmanager
@@ -85,11 +87,15 @@ class FileReader:
         )
         if is_bare := self.table.is_vocabulary and delimited.begins_bare(self.path):
             source = Source(separator="\t")
-        for batch in delimited.read_cells(
+        cells = delimited.read_cells(
             self.path, source, False, self._wanted, is_bare=is_bare, is_all_read=False
-        ):
-            self.may_have_decimal_commas |= delimited.may_have_decimal_commas(batch)
-            yield _without_empty_rows(batch)
+        )
+        first = next(cells)
+        self.may_have_decimal_commas = delimited.may_have_decimal_commas(first)
+        yield first
+        while joined := [*islice(cells, _JOINED)]:
+            columns = map(pa.concat_arrays, zip(*(each.columns for each in joined), strict=True))
+            yield _without_empty_rows(pa.record_batch([*columns], names=first.schema.names))
 
     def _parquet(self) -> Iterator[Any]:
         """Spark's INT96 states no zone, but is in UTC."""

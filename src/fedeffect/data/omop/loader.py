@@ -84,12 +84,16 @@ class _Copy:
     """As `cells.decimal_marks`, where the mark is in question."""
 
     def write(self, spelling: fields.Spelling, readings: fields.Readings, spare: sorting.Spare) -> None:
-        written = self.writer.write(self._typed(spelling, readings), sorting.RUN_ROWS, spare)
+        written = self.writer.write(self._typed(spelling, readings, spare), sorting.RUN_ROWS, spare)
         self.pages = [replace(page, part=self.place) for page in written]
 
-    def _typed(self, spelling: fields.Spelling, readings: fields.Readings) -> Iterator[Any]:
+    def _typed(
+        self, spelling: fields.Spelling, readings: fields.Readings, spare: sorting.Spare
+    ) -> Iterator[Any]:
         table, where, batches = self.reader.table, self.reader.where, self.reader.batches()
         first = next(batches)
+        if not spelling.is_from_server:  # whose driver may keep to one thread
+            batches = _read_ahead(batches, spare)
         fields.check_columns(table, first, where)
         self.columns, self.rows, self.tallies = tuple(sorted(first)), 0, clocks.tallies(table, spelling)
         for batch in chain([first], batches) if self.columns else ():
@@ -114,6 +118,13 @@ class _Copy:
                 self.marks = marks & (self.marks or marks)
             elif marks and marks != {"."}:
                 del batch[each.column]
+
+
+def _read_ahead(batches: Iterator[dict[str, Any]], spare: sorting.Spare) -> Iterator[dict[str, Any]]:
+    future = None
+    while (batch := future.result() if future and not future.cancel() else next(batches, None)) is not None:
+        future = pool.submit(lambda: next(batches, None)) if (pool := spare()) else None
+        yield batch
 
 
 def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, object | None]:

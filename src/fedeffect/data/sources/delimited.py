@@ -103,11 +103,11 @@ def read_cells(
             has_line_breaks = has_line_breaks or stray_quotes.has_line_breaks(batch)
             rows += len(batch)
             yield batch.rename_columns(header)
-            if len(batch):
-                is_total = pc.is_in(
-                    pc.ascii_lower(pc.ascii_trim_whitespace(batch.column(0))), pa.array(_TOTALS)
-                )
+            if pc.ascii_is_decimal(firsts := batch.column(0)).false_count:
+                is_total = pc.is_in(pc.ascii_lower(pc.ascii_trim_whitespace(firsts)), pa.array(_TOTALS))
                 totals, ends_in_total = totals + is_total.true_count, is_total[-1].as_py()
+            elif len(batch):
+                ends_in_total = False
     except (pa.ArrowInvalid, UnicodeError) as error:
         if ragged:
             raise (TableError if _is_cut(path, ragged[0].text) else Unreadable)(
