@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from fedeffect.data.omop import ancestors, sorting, tables, records, sorting, stored
+from fedeffect.data.omop import ancestors, records, sorting, stored, tables
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop.events import Cells
 from tests.omop import plain

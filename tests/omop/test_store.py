@@ -173,6 +173,17 @@ def test_codes_keep_their_pairs_as_more_come(path):
     assert len(np.unique(codings.pairs(), axis=1).T) == codes.max() + 1
 
 
+def test_threads_that_add_and_seek_codes_at_once_agree():
+    random, codings = np.random.default_rng(0), Codings()
+    batches = [
+        random.integers(-at, at, (2, 20_000), np.int32 if at % 2 else np.int64) for at in range(1, 200)
+    ]
+    with ThreadPoolExecutor(4) as pool:
+        codes = np.concatenate([*pool.map(lambda batch: codings.codes(*batch), batches)])
+    assert (codings.pairs()[:, codes] == np.concatenate(batches, axis=1)).all()
+    assert len({*zip(*codings.pairs().tolist(), strict=True)}) == codes.max() + 1
+
+
 def compiled_from(store, document, folder):
     folder.mkdir()
     design = design_of(parse_study(document))

@@ -1,6 +1,5 @@
 """`run`. It loads little code at first, so that a table is being read while it loads the rest."""
 
-from contextlib import nullcontext
 from pathlib import Path
 
 import click
@@ -32,7 +31,7 @@ def run(
     as_json: bool,
 ) -> None:
     """Start a local network, run the study in the file STUDY, print the result and stop everything."""
-    with nullcontext() if policy else head_start(sites) as ahead:  # a policy may allow a site fewer cores
+    with head_start(sites, policy) as ahead:
         importing.load("fedeffect.cli.local").run_file(
             study, sites, replicas, policy, bundle, report, table, full, as_json, ahead
         )

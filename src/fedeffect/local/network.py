@@ -13,6 +13,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from fedeffect import site
 from fedeffect.client import Client, Unreachable
 from fedeffect.client.dictionary import idle_entries, publish
 from fedeffect.client.progress import Steps
@@ -95,7 +96,7 @@ def local_network(
         )
         if ahead:
             nodes = [
-                _after(ahead, node) if (node.role, node.name) == ("site", ahead.site) else node
+                _after(ahead, node) if node.role == "site" and node.name in ahead.ended else node
                 for node in nodes
             ]
         processes, has_omop = Processes(), any(map(_holds_omop, sources.values()))
@@ -125,12 +126,12 @@ def _publish(dictionary: Dictionary, home: Path) -> None:
             print(sentence, file=sys.stderr)
 
 
-def _after(ahead: HeadStart, site: NodeProcess) -> NodeProcess:
+def _after(ahead: HeadStart, node: NodeProcess) -> NodeProcess:
     def serve(home: Path) -> None:
-        ahead.hand_over(SiteHome(home).snapshots_folder)
-        site.serve(home)
+        is_loaded = ahead.hand_over(node.name, home) and SiteHome(home).manifest_file.exists()
+        site.serve(home, refresh=not is_loaded)
 
-    return replace(site, serve=serve)
+    return replace(node, serve=serve)
 
 
 @contextmanager
@@ -175,7 +176,9 @@ def _start(
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
         if (is_site := node.role == "site") or replicas > 1:  # a lone coordinator loads its own, meanwhile
-            prepare_to_fork(node.role, reads_tables=not ahead or node.name != ahead.site, has_omop=has_omop)
+            prepare_to_fork(
+                node.role, reads_tables=not ahead or node.name not in ahead.ended, has_omop=has_omop
+            )
         pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
 
@@ -202,7 +205,7 @@ def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps)
             if deaths := processes.reap():
                 raise NodeDied(deaths)
             try:
-                missing -= {site.site for site in impatient.sites() if site.state == "online"}
+                missing -= {each.site for each in impatient.sites() if each.state == "online"}
                 if not missing and staying <= {*impatient.health().reachable}:
                     processes.admit(len(homes) - admitted)
                     return

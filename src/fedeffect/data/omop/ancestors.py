@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop.arrays import Whole, pieces_of, take_ranges
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.history import WINDOW_BITS, Entries, with_ancestors
+from fedeffect.data.omop.history import Entries, with_ancestors
 from fedeffect.data.omop.store import Store
 from fedeffect.exact.sparse import SparseFlags
 from fedeffect.support import checked
@@ -72,7 +72,7 @@ class Histories:
         self._spilt: list[Iterator[Run]] = []
 
     def add(self, rows: Whole, lengths: Whole, entries: Entries) -> None:
-        """So many entries for each row. Their places are among the store's `concepts`, and marked in `is_held`."""
+        """So many entries for each row. Their places among the store's `concepts` must be `is_held`."""
         self._waiting.append(Run(rows[lengths > 0], lengths[lengths > 0], entries))
         self._count += len(entries)
         if self._count * _RECORD_BYTES > self._engine.memory_bytes:
