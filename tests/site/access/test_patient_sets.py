@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedeffect.site.access.budget import Budget
-from fedeffect.site.access.patient_sets import PatientSets
+from fedeffect.site.access.exposure import Regression
+from fedeffect.site.access.patient_sets import Movers, PatientSets
 from fedeffect.site.database import Database
 from tests.site.access.replay import put
 from tests.site.access.test_budget import hospital
@@ -20,6 +21,28 @@ def test_overlaps_and_cells_are_those_of_plain_arrays():
     assert np.array_equal(sets.cells.overlaps, 1 * members @ members.T)
     every = np.arange(len(sets.cells.sizes))
     assert np.array_equal(sets.cells.overlaps_within(every, np.arange(20)), sets.cells.overlaps)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_leverages_rule_out_most_patients_and_none_whom_a_regression_exposes(seed):
+    random, sets, costs = np.random.default_rng(seed), PatientSets(), {}
+    traits = random.random((16, 60_000)) < 0.5
+    groups = [*traits, *(traits[0] & each for each in traits[1:]), traits[0] & ~traits[1]]
+    for at, odd in enumerate((1, 1, 2, 5, 12, 40, 200)):  # these differ from a trait by so many patients
+        groups.append(traits[at] ^ np.isin(np.arange(60_000), random.choice(60_000, odd)))
+    for at, group in enumerate(groups):
+        place = ((sets.add(np.flatnonzero(group)), 1.0),)
+        costs[Movers(place, place)] = tuple(random.uniform(0, 20, 2))
+        if at % 7 == seed:
+            sets.spanning(sets.cells)
+    pruned, whole = (Regression(sets, costs, (), slight) for slight in (0.08, 0.0))
+    assert len(pruned.above(0, 1)) < len(whole.above(0, 1)) / 50
+    for share in 0, 0.3, 1:
+        assert pruned.above(0.08, share) == pytest.approx(whole.above(0.08, share), rel=1e-3)
+        assert pruned.largest(share) == pytest.approx(whole.largest(share), rel=1e-3)
+    members = 1.0 * np.unpackbits(sets.cells.bits, axis=1, count=len(groups))
+    plain = np.sum(members @ np.linalg.pinv(sets.cells.overlaps, 1e-12) * members, axis=1)
+    assert sets.cells.leverages == pytest.approx(plain, abs=1e-3)
 
 
 class Watched:

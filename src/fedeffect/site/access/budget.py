@@ -43,7 +43,7 @@ _MOST_ROUNDS = (
     200  # that fit a question's models before it is scored; twice what a coordinator allows a study
 )
 
-_SETS_FORMAT = 2  # raise it if a name in `movers.py` comes to mean other patients
+_SETS_FORMAT = 3  # raise it if the file changes, or a name in `movers.py` comes to mean other patients
 
 _REFUSED = " refused"
 _AGAIN = " again "  # between an answer's key and a further occasion for opening it

@@ -21,11 +21,12 @@ from fedeffect.site.access import substitution
 from fedeffect.site.access.groups import Asked, Group
 from fedeffect.site.access.influence import Column
 from fedeffect.site.access.movers import Reader, Sum
-from fedeffect.site.access.patient_sets import Cells, Indices, Movers, PatientSets, Weighted
+from fedeffect.site.access.patient_sets import RIDGE, Indices, Movers, PatientSets, Weighted
 from fedeffect.site.access.substitution import OTHERS_VARIANCE, Floats, whitener
 from fedeffect.support import checkpoints
 
 _MOST_SUMS = 768  # in one regression, whose memory and time grow with their square; a judgement
+_MANY_CELLS = 8192  # from which it pays to rule most out by their leverages
 
 
 _Costs = dict[Movers, tuple[float, float]]  # the precision of each sum: from earlier studies, and the new one
@@ -41,8 +42,9 @@ class Reading(NamedTuple):
 class Exposures:
     """Those of one check. Columns that are summed over the same groups share their work."""
 
-    def __init__(self, sets: PatientSets, min_cell: int) -> None:
-        self.sets, self.min_cell = sets, min_cell
+    def __init__(self, sets: PatientSets, min_cell: int, slight: float = 0.0) -> None:
+        """An exposure under `slight` may be given as that."""
+        self.sets, self.min_cell, self.slight = sets, min_cell, slight
         self.reader = Reader(sets, min_cell)
         self.known: dict[Hashable, Regression] = {}
         self.alike: dict[Hashable, tuple[Regression, ...]] = {}
@@ -96,7 +98,7 @@ class Exposure:
         if self._readings[-1].column.by_row:  # these tests follow whole patients
             return 0.0
         constant = {movers: costs for movers, costs in self.of_all.costs.items() if movers.is_constant}
-        found = [self._regression(constant).if_unhidden(share)] if constant else [0.0]
+        found = [Regression(self._check.sets, constant, ()).if_unhidden(share)] if constant else [0.0]
         zeros = {
             self._check.reader.zeros(column, summed.tests)
             for (_, column), summed in zip(self._readings, self._summed, strict=True)
@@ -141,22 +143,35 @@ class Exposure:
     def _regression(self, costs: _Costs, without: frozenset[int] = frozenset()) -> "Regression":
         key, known = (frozenset(costs.items()), without), self._check.known
         if key not in known:
-            known[key] = Regression(self._check.sets.cells, costs, without)
+            known[key] = Regression(self._check.sets, costs, without, self._check.slight)
         return known[key]
 
 
 class Regression:
     """The exposure of each cell of patients. Those in the sets `without` count as being in no sum."""
 
-    def __init__(self, cells: Cells, costs: _Costs, without: Collection[int]) -> None:
-        self._cells, self._sums, self.costs = cells, [*costs], costs
+    def __init__(
+        self, sets: PatientSets, costs: _Costs, without: Collection[int], slight: float = 0.0
+    ) -> None:
+        self._cells, self._sums, self.costs, self._least = sets.cells, [*costs], costs, 0.0
         self._sets = np.array(sorted({at for each in costs for at, _ in each.seen + each.perhaps}), np.intp)
-        self._left_out = cells.in_any([*without])
-        self._present = np.setdiff1d(cells.in_any(self._sets), self._left_out, True)
+        cells = np.arange(len(self._cells.sizes))
+        self._left_out = self._cells.in_any(cells if without else cells[:0], [*without])
+        is_bounded = not len(self._left_out) and all(each.seen == each.perhaps for each in costs)
+        if (
+            slight
+            and is_bounded
+            and len(cells) >= _MANY_CELLS
+            and OTHERS_VARIANCE * sum(map(sum, costs.values())) < 1 / RIDGE
+        ):
+            # No sums tell more of a patient than all of the sets would, with no noise.
+            self._cells, most = sets.spanning(self._cells), OTHERS_VARIANCE * slight
+            cells, self._least = np.flatnonzero(self._cells.leverages >= most / (1 + most)), slight
+        self._present = np.setdiff1d(self._cells.in_any(cells, self._sets), self._left_out, True)
         self._found: dict[tuple[float, float], Floats] = {}
 
     def largest(self, share: float) -> float:
-        return float(self.above(0, share).max(initial=0))
+        return float(self.above(0, share).max(initial=self._least))
 
     def above(self, least: float, share: float) -> Floats:
         """For the cells that pass `least` with the new study in full."""

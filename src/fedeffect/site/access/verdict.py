@@ -39,6 +39,7 @@ _FREE = 0.4  # the budgets that are spent with no more noise
 _FREE_OF_OUTCOME = 0.6  # the same for an outcome, since its noise widens intervals
 _USABLE = 0.9  # the share of a limit at which a site sits out, well before a person would be asked
 _LONG = 31  # an analyst's own studies of a column, from which her own limit is shared out too
+_SLIGHT = 0.02  # of a budget, below which an exposure is not worked out
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
 Looks = dict[tuple[str | None, str, bool], tuple[set[str], float]]
@@ -159,7 +160,8 @@ def judge(
 def _near_limits(
     new: Entry, recent: list[Entry], table: Table | Cohorts, policy: Policy, sets: PatientSets, looks: Looks
 ) -> Iterator[_Limit]:
-    exposures, budget = Exposures(sets, policy.release.min_cell), policy.approval.budget
+    budget = policy.approval.budget
+    exposures = Exposures(sets, policy.release.min_cell, _SLIGHT * budget)
     linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
     asked = new.asked
     outcomes, rows = (
