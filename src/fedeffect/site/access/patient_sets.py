@@ -134,8 +134,9 @@ class PatientSets:
             for same in np.flatnonzero(overlaps.diagonal() == len(patients)).tolist():
                 if np.all(bits[touched, same // 8] & 128 >> same % 8):
                     return same
+            counts = inside.astype(np.float32) if len(patients) < 1 << 24 else 1.0 * inside  # exactly
             for some, is_in in cells.memberships(touched):
-                shared += inside[some].astype(np.float32 if len(patients) < 1 << 24 else np.float64) @ is_in
+                shared += counts[some] @ is_in
             split = touched[inside[touched] < sizes[touched]]
             renamed = np.arange(len(sizes), dtype=np.int32)
             renamed[split] = len(sizes) + np.arange(len(split))

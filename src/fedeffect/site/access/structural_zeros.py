@@ -7,24 +7,26 @@ everyone's value, as a disposition gives death, marks none: whoever knows it has
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
-from itertools import starmap
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.cohort.flat.selection import first_rows
-from fedeffect.site.access.groups import Tests
+from fedeffect.site.access.groups import Derived, Tests
 from fedeffect.site.access.influence import Column, Influence, by_patient
 from fedeffect.site.access.patient_sets import Indices
-from fedeffect.study.conditions import Mask
+from fedeffect.study.conditions import Mask, Test
 from fedeffect.study.table import Labels, Table, is_blank, spans
 from fedeffect.support import checkpoints
+from fedeffect.support.caching import once_for_each
 
 # These are judgements.
 _BLOCK_ROWS = 16_384  # each is a random sample of the patients
 _UNLIKE_CHANCE = 3  # times the smallest group: the patients with another value whom chance would have given
 _NEARLY_ALL = 0.9  # of the rows
+
+_Clue = tuple[Test, Derived] | str  # a test, or a tested column
 
 
 def is_unlike_chance(found: ArrayLike, expected: ArrayLike, min_cell: int) -> Any:
@@ -56,15 +58,36 @@ class Rows:
 def patients(
     column: Column, tests: Tests, min_cell: int, rows_of: Callable[..., Rows] = Rows
 ) -> list[Indices]:
-    """Those that the tests mark, and those that the tested columns mark. Nothing, if neither marks any."""
-    found: list[list[Mask]] = []
-    for span in spans(column.table, _BLOCK_ROWS):
-        marked = _Block(column, rows_of(column.table, span), min_cell).marked(tests)
-        if not found and not np.any(marked):
-            return []
-        firsts = np.flatnonzero(first_rows(column.table.keys(*span)))
-        found.append([~by_patient(~each, firsts) for each in marked])
-    return [np.flatnonzero(np.concatenate(each)) for each in zip(*found, strict=True)]
+    """Those that the tests mark, and those that the tested columns mark. Nothing, if neither marks any.
+
+    Only a clue that marks some of the first block is followed through the table, and then only once.
+    """
+    table, known = column.table, _marks_in(column.table).setdefault((column.name, min_cell), {})
+    blocks = spans(table, _BLOCK_ROWS)
+    if not (first := next(blocks, None)):
+        return []
+    block = _Block(column, rows_of(table, first), min_cell)
+    clues: list[_Clue] = [*tests.each, *tests.columns]
+    unread = {clue: [mask] for clue in clues if clue not in known and (mask := block.marked(clue)).any()}
+    for span in blocks if unread else ():
+        block = _Block(column, Rows(table, span), min_cell)
+        for clue, masks in unread.items():
+            masks.append(block.marked(clue))
+    known.update({clue: np.packbits(np.concatenate(masks)) for clue, masks in unread.items()})
+    if known.keys().isdisjoint(clues):
+        return []
+    keys = (table.keys(*span) for span in spans(table, 16 * _BLOCK_ROWS))
+    firsts = np.flatnonzero(np.concatenate([*map(first_rows, keys)]))
+    found = np.zeros((2, -(-table.rows // 8)), np.uint8)
+    for clue in known.keys() & clues:
+        found[int(isinstance(clue, str))] |= known[clue]
+    return [np.flatnonzero(~by_patient(each == 0, firsts)) for each in np.unpackbits(found, 1, table.rows)]
+
+
+@once_for_each
+def _marks_in(table: Table) -> dict[tuple[str, int], dict[_Clue, NDArray[np.uint8]]]:
+    """For each column and smallest group, the bits of the rows that each clue marks."""
+    return {}
 
 
 def _ranks(column: Column, span: tuple[int, int]) -> tuple[Indices, Mask]:
@@ -87,18 +110,18 @@ class _Block:
                 self._is_judged &= rows.meet(rule)
         self._codes, self._blank = codes[self._is_judged], blank[self._is_judged]
         self._counts = np.bincount(self._codes[~self._blank], minlength=codes.max() + 1)
-
-    def marked(self, tests: Tests) -> NDArray[np.bool_]:
-        found = np.zeros((2, len(self._is_judged)), bool)
         unusual = self._counts.sum() - self._counts.max() * (not self._blank.any())
-        if unusual < _UNLIKE_CHANCE * self._min_cell:
-            return found
-        codes, holds = self._codes, starmap(self._rows.holds, tests.each)
-        found[0, self._is_judged] = self._zeros(s[self._is_judged] for each in holds for s in (each, ~each))
-        for name in tests.columns:
-            marked = self._zeros(self._kinds(self._column._replace(name=name)))
-            if not (marked.mean() > _NEARLY_ALL and np.ptp(codes[marked]) > 0):
-                found[1, self._is_judged] |= marked
+        self._varies = unusual >= _UNLIKE_CHANCE * min_cell
+
+    def marked(self, clue: _Clue) -> Mask:
+        found = np.zeros(len(self._is_judged), bool)
+        if self._varies and isinstance(clue, str):
+            marked = self._zeros(self._kinds(self._column._replace(name=clue)))
+            if not (marked.mean() > _NEARLY_ALL and np.ptp(self._codes[marked]) > 0):
+                found[self._is_judged] = marked
+        elif self._varies:
+            holds = self._rows.holds(*clue)[self._is_judged]
+            found[self._is_judged] = self._zeros((holds, ~holds))
         return found
 
     def _kinds(self, tested: Column) -> Iterator[Mask]:
