@@ -6,6 +6,7 @@ A site makes these arrays safe to send as they are, so they get no further noise
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import compress
 
 import numpy as np
@@ -178,6 +179,7 @@ def latest_values(question: Question) -> list[str]:
     return sorted(name for name, each in summed_up.items() if each.units)
 
 
+@lru_cache(maxsize=4096)
 def mark_of_names(names: str) -> int:
     """A hash of what a site calls a set's local ids, which is never 0."""
     return int(sha256(folded(names).encode())[:14], 16) + 1

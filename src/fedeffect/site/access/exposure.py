@@ -59,23 +59,19 @@ class Exposure:
 
     def __init__(self, check: Exposures, new: Reading, past: Sequence[Reading], extrapolates: bool) -> None:
         self._check, self._readings, self._extrapolates = check, [*past, new], extrapolates
-        is_main = any(asked.is_main(column.name) for asked, column in self._readings)
+        is_main = any(column.name in asked.main_columns for asked, column in self._readings)
         self._summed = [asked.summed(column.name, at_risk=is_main) for asked, column in self._readings]
         self._by_values: dict[float, float] = {}
-        versions = (column.version for _, column in self._readings)
-        key = (
-            extrapolates,
-            new.column.by_row,
-            *zip(versions, (each.name for each in self._summed), strict=True),
-        )
-        if key not in check.alike:
-            check.alike[key] = self._regressions()
-        self.of_all, self.not_aimed, self.by_design = check.alike[key]
+        each = zip(self._readings, self._summed, strict=True)
+        named = ((column.version, shape.name, costs) for (_, column), (shape, costs) in each)
+        key = extrapolates, new.column.by_row, *named
+        alike = check.alike.get(key) or check.alike.setdefault(key, self._regressions())
+        self.of_all, self.not_aimed, self.by_design = alike
 
     def _regressions(self) -> tuple["Regression", ...]:
         """On all the sums; without those of conditions that pick out a few patients; and then with each
         outcome summed over its whole group, so that no outcome bears on the last."""
-        groups = [each.groups for each in self._summed]
+        groups = [[*zip(shape.groups, costs, strict=True)] for shape, costs in self._summed]
         every, not_aimed = self._totals(groups)
         by_design = not_aimed
         if any(group.of_outcome for its in groups for group, _ in its):
@@ -100,14 +96,16 @@ class Exposure:
         constant = {movers: costs for movers, costs in self.of_all.costs.items() if movers.is_constant}
         found = [Regression(self._check.sets, constant, ()).if_unhidden(share)] if constant else [0.0]
         zeros = {
-            self._check.reader.zeros(column, summed.tests)
-            for (_, column), summed in zip(self._readings, self._summed, strict=True)
-            if summed.tests.each
+            self._check.reader.zeros(column, shape.tests)
+            for (_, column), (shape, _) in zip(self._readings, self._summed, strict=True)
+            if shape.tests.each
         }
         for sets in zip(*zeros - {()}, strict=True):
             found.append(self._regression(self.of_all.costs, frozenset(sets)).largest(share))
-        if any(each.is_uneven for each in self._summed):
-            sums, costs = self._sums([each.as_read for each in self._summed])
+        if any(each.shape.is_uneven for each in self._summed):
+            sums, costs = self._sums(
+                [[*zip(its.shape.as_read, its.costs, strict=True)] for its in self._summed]
+            )
             whole = {name: Sum(each.column, each.group.whole) for name, each in sums.items()}
             spent = [(sums[name], _at(share, costs[name])) for name in self._check.reader.movers(whole)]
             found.append(substitution.exposure(self._readings[-1].column, spent, self._check.min_cell))

@@ -1,9 +1,8 @@
 """The sums that a study gives of each column: over whom, and what each costs a patient who is alone in it."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -47,16 +46,67 @@ class Tests(NamedTuple):
     name: str
 
 
-class Summed(NamedTuple):
-    """One study's sums of one column, each with its cost."""
+class Shape(NamedTuple):
+    """The sums of one column, whatever they cost."""
 
-    as_read: list[tuple["Group", float]]
-    groups: list[tuple["Group", float]]
+    as_read: tuple["Group", ...]
+    groups: tuple["Group", ...]
     """Here a reader of a single column counts as that column itself."""
     is_uneven: bool
     tests: Tests
     name: str
-    """Columns that are summed as they are, over the same groups and at the same costs, have one name."""
+    """Columns that are summed as they are, over the same groups, have one name."""
+
+
+class Summed(NamedTuple):
+    """One study's sums of one column."""
+
+    shape: Shape
+    costs: tuple[float, ...]
+
+
+class _Outline(NamedTuple):
+    """All of a study's sums but for their costs, which is the same for every pair of a screen."""
+
+    sums: tuple[_Sum, ...]
+    derived: Derived
+    most_rows: int
+    cohort: tuple[Condition, ...]
+    prior_flags: tuple[tuple[str, str], ...]
+    """For the columns of a design's other outcomes, the flag of those who had that outcome before."""
+
+
+class _Shapes:
+    def __init__(self, outline: _Outline) -> None:
+        derived, self._prior_flags = dict(outline.derived), dict(outline.prior_flags)
+        self._shapes: dict[tuple[str, bool], Shape] = {}
+        self.places: dict[str, dict[Group, list[int]]] = {}
+        """For each column's groups, the sums that are over them."""
+        self.shares = []
+        """Of each sum's cost."""
+        for at, (reader, within, cost, is_refitted, of_outcome) in enumerate(outline.sums):
+            checkpoints.check()
+            self.shares.append(_SUBTRACTED_SHARE if is_refitted and _is_plain(reader, derived) else 1.0)
+            group = Group(reader, within, outline.derived, of_outcome)
+            if outline.most_rows:
+                group = replace(group, most_rows=outline.most_rows, cohort=outline.cohort)
+            for column in sources(names(reader), derived) if cost else ():
+                self.places.setdefault(column, {}).setdefault(group, []).append(at)
+
+    def of(self, column: str, at_risk: bool) -> Shape:
+        if (shape := self._shapes.get((column, at_risk))) is None:
+            flag = self._prior_flags.get(column) if at_risk else None
+            also = (Not(parse_condition(flag)),) if flag else ()
+            as_read = tuple(replace(each, within=each.within + also) for each in self.places.get(column, ()))
+            groups = tuple(group.of_the_column() for group in as_read)
+            is_uneven = any(group.is_uneven(column) for group in groups)
+            name = _name([(group.name, column if group.reader else None) for group in groups])
+            shape = Shape(as_read, groups, is_uneven, _tests(column, groups), name)
+            self._shapes[column, at_risk] = shape
+        return shape
+
+
+_shapes_of = lru_cache(16)(_Shapes)
 
 
 class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
@@ -68,55 +118,44 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
     def columns(self) -> dict[str, float]:
         """The columns that it reads, each with the most that it can expose of a patient's value."""
         treated = condition_of(self.question, self.question.treatment)
-        arms, at = (treated, Not(treated)), len(self._cohort)
+        (shapes, costs), arms, at = self._costed, (treated, Not(treated)), len(self._cohort)
 
-        def outside(arm: Condition, costs: dict[Group, float]) -> float:
-            return sum(cost for group, cost in costs.items() if group.within[at : at + 1] != (arm,))
+        def outside(arm: Condition, column: str) -> float:
+            spent = zip(shapes.places[column], costs[column], strict=True)
+            return sum(cost for group, cost in spent if group.within[at : at + 1] != (arm,))
 
-        return {column: max(outside(arm, costs) for arm in arms) for column, costs in self._groups.items()}
+        return {column: max(outside(arm, column) for arm in arms) for column in costs}
 
     def summed(self, column: str, *, at_risk: bool = False) -> Summed:
         """With `at_risk`, a design's other outcome is summed without those who have had it before."""
-        flag = self._prior_flags.get(column) if at_risk else None
-        if (column, flag) not in self._summed:
-            also = (Not(parse_condition(flag)),) if flag else ()
-            costs = self._groups.get(column, {}).items()
-            as_read = [(replace(group, within=group.within + also), cost) for group, cost in costs]
-            groups = [(group.of_the_column(), cost) for group, cost in as_read]
-            is_uneven = any(group.is_uneven(column) for group, _ in groups)
-            name = _name([(group.name, cost, column if group.reader else None) for group, cost in groups])
-            self._summed[column, flag] = Summed(as_read, groups, is_uneven, _tests(column, groups), name)
-        return self._summed[column, flag]
-
-    def is_main(self, column: str) -> bool:
-        """Whether the column is the main outcome, or its time."""
-        follow_up = self.question.follow_up
-        return column in (self.question.outcome, follow_up and follow_up.time)
+        shapes, costs = self._costed
+        return Summed(shapes.of(column, at_risk), costs.get(column, ()))
 
     @cached_property
-    def _summed(self) -> dict[tuple[str, str | None], Summed]:
-        return {}
+    def main_columns(self) -> tuple[str | None, ...]:
+        """The main outcome, and its time."""
+        return self.question.outcome, self.question.follow_up.time if self.question.follow_up else None
 
     @cached_property
-    def _prior_flags(self) -> dict[str, str]:
-        """For the columns of a design's other outcomes, the flag of those who had that outcome before."""
-        others = other_outcomes(self.question) if self.question.is_omop and self.question.follow_up else []
-        return {name: prior(other.text) for other in others for name in (other.text, other.time) if name}
-
-    @cached_property
-    def _groups(self) -> dict[str, dict["Group", float]]:
-        derived = formulas(self.question)
-        found: dict[str, dict[Group, float]] = defaultdict(lambda: defaultdict(float))
-        for reader, within, cost, is_refitted, of_outcome in self._sums():
-            checkpoints.check()
-            if is_refitted and _is_plain(reader, derived):
-                cost *= _SUBTRACTED_SHARE
-            group = Group(reader, within, (*derived.items(),), of_outcome)
-            if most_rows := self.question.rows_per_patient:
-                group = replace(group, most_rows=most_rows, cohort=self._cohort)
-            for column in sources(names(reader), derived) if cost else ():
-                found[column][group] += cost
-        return dict(found)
+    def _costed(self) -> tuple[_Shapes, dict[str, tuple[float, ...]]]:
+        question, sums = self.question, [*self._sums()]
+        others = other_outcomes(question) if question.is_omop and question.follow_up else []
+        shapes = _shapes_of(
+            _Outline(
+                tuple(each._replace(cost=bool(each.cost)) for each in sums),
+                (*formulas(question).items(),),
+                question.rows_per_patient or 0,
+                self._cohort,
+                tuple((name, prior(each.text)) for each in others for name in (each.text, each.time) if name),
+            )
+        )
+        spent = [each.cost * share for each, share in zip(sums, shapes.shares, strict=True)]
+        distinct: dict[tuple[float, ...], tuple[float, ...]] = {}
+        costs = {}
+        for column, groups in shapes.places.items():
+            its = tuple(sum(spent[at] for at in places) for places in groups.values())
+            costs[column] = distinct.setdefault(its, its)
+        return shapes, costs
 
     def _sums(self) -> Iterator[_Sum]:
         raise NotImplementedError
@@ -208,10 +247,10 @@ class Counts(Asked, frozen=True):
             )
 
 
-def _tests(column: str, groups: Iterable[tuple["Group", float]]) -> Tests:
+def _tests(column: str, groups: Iterable["Group"]) -> Tests:
     read = {
         (node, group.derived): sources(names(node), dict(group.derived))
-        for group, _ in groups
+        for group in groups
         for part in filter(None, (*group.within, group.reader))
         for node in nodes(part)
         if isinstance(node, Test)

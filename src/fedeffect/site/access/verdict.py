@@ -11,6 +11,7 @@ That reads no outcome. A person is asked only if it is how a study reads its col
 
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from functools import cache
 from itertools import product
 from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
@@ -42,7 +43,7 @@ _LONG = 31  # an analyst's own studies of a column, from which her own limit is 
 _SLIGHT = 0.02  # of a budget, below which an exposure is not worked out
 _NO_RISE, _NO_OWN_RISE = 0.0025, 0.000025  # the shares of a budget that count as nothing
 
-Looks = dict[tuple[str | None, str, bool], tuple[set[str], float]]
+Looks = dict[tuple[str | None, str, bool], tuple[frozenset[str], float]]
 """By analyst or None for all, column, and `by_row`: the entries at the last look, and their exposure."""
 
 
@@ -163,7 +164,7 @@ def _near_limits(
     budget = policy.approval.budget
     exposures = Exposures(sets, policy.release.min_cell, _SLIGHT * budget)
     linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
-    asked = new.asked
+    asked, shared = new.asked, cache(lambda keys: keys)  # most columns' looks see the same entries
     outcomes, rows = (
         Sums(asked.question, part(asked.cost)).columns if isinstance(asked, Sums) else {}
         for part in (in_outcomes, in_rows)
@@ -181,7 +182,7 @@ def _near_limits(
             near = budget * (
                 min(_FREE, _FREE_OF_OUTCOME * of_dearest if is_outcome else 1) if is_shared_out else 1
             )
-            seen, found = looks.get((whose, name, by_row), (set(), 0.0))
+            seen, found = looks.get((whose, name, by_row), (frozenset(), 0.0))
             # Exposure is at most the sum of the costs, so nothing is read until that comes near the limit.
             since = sum(each.asked.columns[its.name] for each, its in past if each.key not in seen)
             if found + cost + since <= near:
@@ -189,9 +190,12 @@ def _near_limits(
             read = [*past, (new, column)]
             if by_row and not any(has_repeats(its.table) for _, its in read):
                 continue
-            *readings, latest = (Reading(each.asked, its._replace(by_row=by_row)) for each, its in read)
+            if by_row:
+                read = [(each, its._replace(by_row=True)) for each, its in read]
+            *readings, latest = [Reading(each.asked, its) for each, its in read]
             exposure = exposures.of(latest, readings, extrapolates=whose is not None)
-            looks[whose, name, by_row] = {each.key for each, _ in past}, (found := exposure.largest())
+            seen = shared(frozenset([each.key for each, _ in past]))
+            looks[whose, name, by_row] = seen, (found := exposure.largest())
             if found > near:
                 shares = outcomes.get(name, 0.0) / cost, rows.get(name, 0.0) / cost, of_dearest
                 yield _Limit(exposure, budget, whose is None, is_shared_out, *shares)

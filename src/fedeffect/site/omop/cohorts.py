@@ -25,6 +25,7 @@ from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import bytes_under, tasks_at_once, threads
 from fedeffect.study.omop.design import Design
 from fedeffect.support import checkpoints
+from fedeffect.support.caching import once_for_each
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
 
@@ -50,6 +51,11 @@ def versions_in(folder: Path) -> list[str]:
         with suppress(FileNotFoundError):
             used[each.name] = each.stat().st_mtime_ns
     return sorted(used, key=used.__getitem__, reverse=True)
+
+
+@once_for_each
+def _design_key(cohort: StoredCohort) -> bytes:
+    return canonical_json(cohort.manifest.design)
 
 
 class Cohorts:
@@ -125,7 +131,7 @@ class Cohorts:
         @cache
         def latest() -> dict[bytes, StoredCohort]:
             kept = filter(None, map(self._columns, reversed(self.versions())))
-            return {canonical_json(cohort.manifest.design): cohort for cohort in kept}
+            return {_design_key(cohort): cohort for cohort in kept}
 
         return lambda design: latest().get(canonical_json(design)) or self.compiled(design, policy)
 

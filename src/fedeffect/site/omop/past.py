@@ -6,6 +6,7 @@ Analysts name their own columns, so two columns count as one if their concept se
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache, lru_cache
+from typing import Any
 
 import numpy as np
 
@@ -22,8 +23,8 @@ from fedeffect.support.caching import once_for_each
 _Concepts = frozenset[Hashable]
 _Mark = tuple[str, _Concepts]  # what a column says, and of which concepts
 
-_shared: Callable[[_Concepts], _Concepts] = lru_cache(4096)(lambda concepts: concepts)
-"""Cohorts that name one set keep one copy of it."""
+_shared: Callable[[Any], Any] = lru_cache(16_384)(lambda value: value)
+"""Cohorts that name one set keep one copy of it, and of its columns' names and marks."""
 
 
 class _Meanings:
@@ -32,8 +33,8 @@ class _Meanings:
     def __init__(self, cohort: StoredCohort) -> None:
         design = cohort.manifest.design
         self.concepts = {name: _shared(frozenset(cohort.members(name).tolist())) for name in design.concepts}
-        self.marks: dict[str, list[_Mark]] = {}
-        self.settings: dict[str, list[_Mark]] = {}
+        self.marks: dict[str, tuple[_Mark, ...]] = {}
+        self.settings: dict[str, tuple[_Mark, ...]] = {}
         """The same for the sets during which an outcome counts, such as stays."""
         for column, (says, name) in _of_concept_sets(design).items():
             is_main, is_event = name == design.outcomes[0], says in ("event", "time")
@@ -54,9 +55,9 @@ class _Meanings:
                 marks[says, concepts] = True
                 if read.role == "neighbour" and (read.days[0] < 0 if is_event else read.days[1] > 0):
                     marks["history" if is_event else "event", concepts] = True
-            self.marks[column] = [*marks]
+            self.marks[_shared(column)] = _shared((*marks,))
             if settings:
-                self.settings[column] = [*settings]
+                self.settings[_shared(column)] = _shared((*settings,))
         self.marked, self.qualified = _inverted(self.marks), _inverted(self.settings)
         self.sets = {concepts for _, concepts in (*self.marked, *self.qualified)}
         events = (cohort.events(name, 0, cohort.rows) for name in design.outcomes if name in self.settings)
@@ -95,7 +96,10 @@ class PastCohorts:
                 for own in (ours.marks, ours.settings)
             )
             for at, cohort, theirs in pasts:
-                if column in ours.marks:
+                if len(marks) == 1 and not settings:  # as for most columns, and far quicker
+                    for name in theirs.marked.get(marks[0], ()):
+                        yield at, Column(cohort, name, cohort.version, theirs.rules)
+                elif column in ours.marks:
                     akin = {name for mark in marks for name in theirs.marked.get(mark, ())}
                     alike = {name for mark in settings for name in theirs.qualified.get(mark, ())} - akin
                     for name in (*sorted(akin), *sorted(alike)[: theirs.most_events]):
@@ -146,12 +150,12 @@ def _column(cohort: StoredCohort, name: str) -> Column:
     return Column(cohort, name, cohort.version, _meanings_of(cohort).rules)
 
 
-def _inverted(marks: dict[str, list[_Mark]]) -> dict[_Mark, list[str]]:
+def _inverted(marks: dict[str, tuple[_Mark, ...]]) -> dict[_Mark, tuple[str, ...]]:
     found = defaultdict(list)
     for column, its in marks.items():
         for mark in its:
             found[mark].append(column)
-    return found
+    return {mark: _shared(tuple(sorted(names))) for mark, names in found.items()}
 
 
 def _compare_the_same(first: StoredCohort, second: StoredCohort) -> bool:
