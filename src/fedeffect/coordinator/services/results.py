@@ -9,6 +9,7 @@ import gzip
 from pathlib import Path
 
 import msgspec
+from cachetools import LRUCache
 
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.compute import jobs
@@ -20,10 +21,12 @@ from fedeffect.coordinator.state.packs import extents, index
 from fedeffect.coordinator.state.records import Counted
 from fedeffect.study.model import Study
 from fedeffect.study.terms import terms_of
+from fedeffect.wire.abridged import abridged
 
 # The caches' sizes are judgements, between memory and reads of the disk.
 FILE_CACHE_BYTES = 48 << 20
 DATE_CACHE_BYTES = 4 << 20
+RECENT_STUDIES = 256
 
 Pieces = list[bytes | memoryview]
 
@@ -34,6 +37,7 @@ class Results:
         self._studies, self._pool = coordinator.studies, pool
         self._files: AsyncCache[bytes] = AsyncCache(FILE_CACHE_BYTES, len)
         self._dates: AsyncCache[bytes] = AsyncCache(DATE_CACHE_BYTES, len)
+        self._last_arrays: LRUCache[str, frozenset[str]] = LRUCache(RECENT_STUDIES)
 
     async def file(self, digest: str) -> bytes:
         return await self._files.get(digest, lambda: self._ledger.read_file(digest))
@@ -43,6 +47,16 @@ class Results:
             return await asyncio.to_thread(gzip.compress, await self.file(digest), compresslevel=3)
 
         return await self._files.get((digest, "gzip"), compress)
+
+    async def carried(self, study: str, request: str) -> bytes:
+        """A request as it goes with its task: in gzip, and abridged."""
+
+        async def compress() -> bytes:
+            whole, earlier = await self.file(request), self._last_arrays.get(study, ())
+            short, self._last_arrays[study] = await asyncio.to_thread(abridged, whole, earlier)
+            return await asyncio.to_thread(gzip.compress, short, compresslevel=3)
+
+        return await self._files.get((request, "carried"), compress)
 
     async def shown(self, found: StudyLookup) -> Pieces:
         """The JSON of a result, in pieces, so that a large estimate is not copied for each reader."""

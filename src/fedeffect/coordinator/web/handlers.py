@@ -155,7 +155,7 @@ class Handlers:
         with suppress(Unavailable, MissingFile, TimeoutError):
             async with asyncio.timeout(CARRYING_S):
                 for task in islice(tasks, CARRIED_REQUESTS):
-                    if len(request := await self._results.compressed(task.request)) <= room:
+                    if len(request := await self._results.carried(task.study, task.request)) <= room:
                         requests[task.request], room = request, room - len(request)
         if CARRIED_BYTES - room > UNCOUNTED_BYTES:
             with self._components.presence.attending(call.caller.name, now()):

@@ -17,6 +17,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.release.gate import Envelope, Gate
 from fedeffect.site.release.release_log import ReleaseLog
 from fedeffect.wire import routes, site_api
+from fedeffect.wire.abridged import RecentArrays
 from fedeffect.wire.committee import Committee
 from fedeffect.wire.dial import Dialler, Unreachable
 from fedeffect.wire.stream import ANSWERS_AT_ONCE
@@ -65,7 +66,7 @@ class Link:
         self._home, self._gate, self._dialler, self._events = home, gate, dialler, events
         self._membership = membership
         self._uploads = asyncio.Semaphore(ANSWERS_AT_ONCE)
-        self._committee = Committee()
+        self._committee, self._arrays = Committee(), RecentArrays()
 
     async def send(self, envelope: Envelope) -> Any:
         """Raises `Recalled`, and stops trying, as soon as the hospital would no longer allow this."""
@@ -120,9 +121,11 @@ class Link:
 
     async def request(self, task: site_api.Task, carried: bytes | None) -> bytes:
         """The task's request, checked against its hash. `carried` is the copy that came with it, if any."""
-        body = site_api.unzipped(carried) or await self._dialler.fetch(routes.REQUEST, **_round(task))
+        body = self._arrays.whole(site_api.unzipped(carried))
+        body = body or await self._dialler.fetch(routes.REQUEST, **_round(task))
         if sha256(body) != task.request:
             raise Unreachable("the request does not have the hash that its task names")
+        self._arrays.note(body)
         return body
 
     async def series_file(self, task: site_api.Task) -> dict[str, Any] | None:
