@@ -64,7 +64,7 @@ def test_the_care_site_is_that_of_the_last_visit_to_begin_that_covers_day_0(tmp_
     for person, own in enumerate(visits):
         made.patient(person, TAKES, *((cdm.ADMISSION, *each) for each in own))
     table = cdm.compiled(made, tmp_path, READING["care_site"])
-    assert [label(table, person, "care_site") for person in range(3)] == [str(2**40), "7", None]
+    assert [label(table, person, "care_site") for person in range(3)] == [f"id {2**40}", "id 7", None]
 
 
 @pytest.mark.parametrize("column", ["discharged_to_concept_id", "discharge_to_concept_id"])
@@ -178,13 +178,14 @@ def test_a_mistake_is_refused_with_its_cause(changes, cause):
         parse_study(cdm.study(**changes))
 
 
-def test_race_and_care_site_are_adjusted_for_though_hospitals_share_ids(tmp_path):
+@pytest.mark.parametrize("wards", [4, 30, 120])
+def test_race_and_care_site_are_adjusted_for_though_hospitals_share_ids(wards, tmp_path):
     draw, tables = random.Random(0), {}
     study = cdm.study(covariates=["race", "care_site"], subgroups={"white": "race = 'white'"})
     for at in range(2):
         made = database()
         for person in range(4000):
-            race, ward = draw.choice([WHITE, BLACK]), draw.randint(1, 4)
+            race, ward = draw.choice([WHITE, BLACK]), draw.randint(1, wards)
             risk = 0.15 + 0.3 * (race == BLACK) + 0.3 * (ward % 2 == at)
             drug = cdm.TARGET if draw.random() < risk else cdm.COMPARATOR
             records = [(drug, 0, 30), (cdm.ADMISSION, 0, 1, 0, ward)]

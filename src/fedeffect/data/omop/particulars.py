@@ -28,8 +28,8 @@ def find_labels(engine: Engine, tables: Tables, design: Design, dense: Dense) ->
         query = _care_sites(tables) if column == columns.CARE_SITE else _grouped(engine, tables, column)
         rows, ids = engine.arrays(query).values()
         if column == columns.CARE_SITE:
-            levels, codes = np.unique(ids, return_inverse=True)
-            found[column] = tuple(map(str, levels.tolist()))
+            levels, codes = np.unique(ids.astype(str), return_inverse=True)  # in the order of text
+            found[column] = tuple(f"id {each}" for each in levels.tolist())  # a numeral would be a number
         else:
             codes, found[column] = ids, tuple(columns.GROUPS[column])
         dense[column] = np.full(len(dense[columns.TREATED]), -1, np.float32)
