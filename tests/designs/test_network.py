@@ -111,3 +111,17 @@ def test_a_grace_period_takes_the_landmarks_place_in_the_console(wards):
         report = download(page, "Download the report").read_text()
         assert "Starting heparin by day 2" in report and "cloning, censoring and weighting" in report
         assert "days -365 to -1" in report and "days 0 to 1" not in report
+
+
+def test_proxies_are_chosen_in_the_console(tmp_path_factory):
+    study = {key: value for key, value in measures.PROXIES.items() if key != "proxies"}
+    for network, _ in running("proxies", tmp_path_factory):
+        with console(network.home) as address, browser() as page:
+            upload(page, address, **{"study.toml": tomli_w.dumps(study).encode()})
+            page.get_by_text("Other designs").click()
+            page.get_by_label("Adjust for an unmeasured confounder through its proxies").check()
+            page.locator("[name='proxies.treatment'][value=lactate]").check()
+            page.locator("[name='proxies.outcome'][value=earlier]").check()
+            press(page, "Submit now")
+            page.get_by_text("Download the report").wait_for()
+            assert "proximal" in download(page, "Download the report").read_text().lower()

@@ -10,6 +10,7 @@ import tomli_w
 
 from fedeffect.client import Client
 from fedeffect.site import operator
+from tests.console.browser import browser, console
 from tests.end_to_end.network import PATIENCE_S, Network, eventually, fedeffect, fedeffect_json
 from tests.end_to_end.test_series import page
 
@@ -81,6 +82,35 @@ def test_a_screen_has_one_table_and_one_heat_map(sites, tmp_path):
     heat.figure.canvas.draw()
     assert heat.images[0].get_array()[1, :2].tolist() == [3, 3]
     assert heat.texts[4].get_text() == shown
+
+
+def test_a_screen_is_sorted_and_filtered_in_a_browser(sites, tmp_path):
+    with Network(sites, tmp_path / "home", "--replicas", 1) as network, Client(network.home) as client:
+        screen = client.series.submit(SCREEN | {"title": "Three drugs"})
+        result = client.series.wait(screen, timeout_s=PATIENCE_S, progress=False)
+        with console(network.home) as address, browser() as tab:
+            tab.goto(address)
+            (row,) = tab.locator("tbody tr").all_inner_texts()
+            assert "A series: 3 published" in row
+            tab.get_by_role("link", name="Three drugs").click()
+
+            def after(choice, within="#choose"):
+                with tab.expect_navigation():
+                    tab.locator(within).get_by_role("link", name=choice, exact=True).click()
+                return [each.split("\t") for each in tab.locator("#estimates tbody tr").all_inner_texts()]
+
+            highest = after("Highest first")
+            assert len(highest) == 9 and all(
+                HARMFUL in each[0] and "bleed" in each[0] for each in highest[:2]
+            )
+            assert after("bleed", "#screen")[:2] == highest[:2] and len(after("Both")) >= 2
+            first = result[highest[0][0].split("\n")[1]].estimate
+            checks = {each.name: each.value for each in first.diagnostics}
+            assert highest[0][-2:] == [f"{checks['balance']:.2f}", f"{checks['equipoise']:.0%}"]
+            tab.locator("#estimates tbody a").first.click()
+            tab.locator("#diagnostics").wait_for()
+            tab.goto(f"{address}?q=vs+usual")
+            assert tab.locator("tbody tr").count() == 2
 
 
 def test_a_pair_that_fails_keeps_its_row(sites, tmp_path):

@@ -16,7 +16,7 @@ from markupsafe import Markup
 from msgspec.structs import replace
 
 from fedeffect.combining.estimate.types import Estimate
-from fedeffect.console import exhibits, power, screens, waits, wording
+from fedeffect.console import estimates, exhibits, power, screens, waits, wording
 from fedeffect.console import series as compare
 from fedeffect.console.columns import Declarations, offered
 from fedeffect.console.paper import contents, patients
@@ -72,6 +72,7 @@ _templates.globals.update(
     compare=compare,
     power=power,
     screens=screens,
+    estimates=estimates,
     tables=patients,
     style=Markup(_STYLE),
     policy=_POLICY,
@@ -81,11 +82,15 @@ _templates.globals.update(
 
 
 def queue_page(
-    listing: study_api.Listing, filters: Mapping[str, str], lacking: Mapping[str, Sequence[str]]
+    listing: study_api.Listing,
+    filters: Mapping[str, str],
+    lacking: Mapping[str, Sequence[str]],
+    series: Mapping[str, Mapping[api.State, int]] | None = None,
 ) -> str:
-    """`filters` may hold `state`, `owner` and a search, `q`. `lacking` has each result's missing sites."""
-    states, now = get_args(api.State), time.time()
-    return render("queue", listing=listing, filters=filters, lacking=lacking, states=states, now=now)
+    """`filters` may hold `state`, `owner` and a search, `q`. `lacking` has each result's missing sites, and
+    `series` the states of the studies for which one row stands."""
+    values = {"states": get_args(api.State), "now": time.time(), "series": series or {}}
+    return render("queue", live=True, listing=listing, filters=filters, lacking=lacking, **values)
 
 
 def sites_page(sites: network_api.Sites, health: network_api.Health) -> str:
@@ -129,10 +134,17 @@ def report_page(
     return _result(Paper(*parts), live=False, names_hidden=hide_names)
 
 
-def series_page(series: study_api.Series, arm: str | None = None, *, live: bool = True) -> str:
-    shown, arm = screens.with_one_arm(series, arm)
+def series_page(
+    series: study_api.Series,
+    view: estimates.View = estimates.UNCHOSEN,
+    table: exhibits.TextTable | None = None,
+    *,
+    live: bool = True,
+) -> str:
+    """A screen that has been `lightened` needs its `table` of every estimate."""
+    shown, arm = screens.with_one_arm(series, view.arm)
     parts = {"series": series, "shown": shown, "arm": arm, "written": (), "references": ()}
-    return render("series", names_hidden=False, live=live, **parts)
+    return render("series", names_hidden=False, live=live, view=view, table=table, **parts)
 
 
 def series_report(
@@ -162,7 +174,7 @@ def series_report(
         for name, status, study, estimate, publication in parts
     ]
     values = {"series": series, "shown": series, "arm": None, "written": written, "references": cite}
-    return render("series", names_hidden=hidden is not None, live=False, **values)
+    return render("series", names_hidden=hidden is not None, live=False, table=None, **values)
 
 
 def figure_file(exhibit: exhibits.Exhibit) -> str:

@@ -1,17 +1,16 @@
-"""How a screen reads: a heat map of pairs by outcomes, and a table of every estimate."""
+"""How a screen reads: a heat map of pairs by outcomes."""
 
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from fedeffect.console import wording
-from fedeffect.console.exhibits import Line, TextTable
-from fedeffect.console.series import limits
-from fedeffect.wire.study_api import ArmCounts, Member, OutcomeFigures, Series, Span
+from fedeffect.wire.study_api import Member, OutcomeFigures, Series, Span
 
 _SHADES_FROM = (1.0, 1.1, 1.5)  # of a ratio, at its interval's nearer end
 _MOST_ARMS_AT_ONCE = 8
 DEEPEST = len(_SHADES_FROM)
+_CONTROLS = "Negative controls marked"
 _MEASURES = {"survival": "hazard ratio", "binary": "risk ratio", "continuous": "mean difference"}
 
 CAUTION = (
@@ -34,6 +33,8 @@ class HeatMap:
     title: str
     pairs: list[str]
     rows: list[tuple[str, list[Cell]]]
+    sources: list[tuple[str, list[str]]]
+    """For each row: its outcome, if it is one, and each cell's study."""
 
 
 def arms(series: Series) -> list[str]:
@@ -65,7 +66,7 @@ def heat_map(series: Series) -> HeatMap | None:
     for member in series.members:
         if member.pair:
             by_pair.setdefault(member.pair.name, []).append(member)
-    rows = []
+    rows, sources = [], []
     for alike in zip(*by_pair.values(), strict=True):  # one study, of every pair
         cells: dict[str, list[Cell]] = {}
         for column, member in enumerate(alike):
@@ -73,37 +74,15 @@ def heat_map(series: Series) -> HeatMap | None:
                 cells.setdefault(name, [Cell()] * len(alike))[column] = cell
         variant = alike[0].name.removeprefix(next(iter(by_pair))).removeprefix(", ")
         rows += [(f"{name}, {variant}" if variant else name, row) for name, row in cells.items()]
+        sources += [(name * (name != _CONTROLS), [member.study for member in alike]) for name in cells]
     if not rows:
         return None
-    measures = dict.fromkeys(_measure(member) for member in series.members if _outcomes(member))
-    return HeatMap(f"{' or '.join(measures).capitalize()}, by outcome and pair", list(by_pair), rows)
-
-
-def every_estimate(series: Series) -> TextTable:
-    lines = []
-    for member in series.members:
-        if outcomes := _outcomes(member):
-            lines.append(Line(member.name))
-        for each in outcomes:
-            is_mean = _measure(member) == "mean difference" and each.role != "negative_control"
-            scale = wording.Scale("Mean") if is_mean else wording.RISK
-            ratios = [wording.ratio(span) if span else "" for span in (each.risk_ratio, each.hazard_ratio)]
-            cells = [_counts(each.treated), _counts(each.control), scale.text(each.effect), *ratios]
-            name = each.outcome + " (negative control)" * (each.role == "negative_control")
-            assert member.figures
-            lines.append(Line(name, cells, is_inset=True, remark="; ".join(limits(member.figures, each))))
-    arms = ["Target events / rows", "Comparator events / rows"]
-    headings = ["Outcome", *arms, "Difference", "Risk ratio", "Hazard ratio"]
-    note = "Counts are crude. Effects are adjusted, and have 95% intervals. Risks are per 1,000."
-    return TextTable("Every estimate", headings, lines, [note])
+    measures = dict.fromkeys(measure_of(member) for member in series.members if _outcomes(member))
+    return HeatMap(f"{' or '.join(measures).capitalize()}, by outcome and pair", list(by_pair), rows, sources)
 
 
 def _outcomes(member: Member) -> tuple[OutcomeFigures, ...]:
     return member.figures.outcomes if member.figures else ()
-
-
-def _counts(arm: ArmCounts | None) -> str:
-    return f"{wording.count(arm.events)} / {wording.count(arm.rows)}" if arm else ""
 
 
 def _cells(member: Member) -> dict[str, Cell]:
@@ -112,26 +91,30 @@ def _cells(member: Member) -> dict[str, Cell]:
     controls = []
     for each in _outcomes(member):
         if each.role != "negative_control":
-            cells[each.outcome] = _cell(each, _measure(member))
+            cells[each.outcome] = cell_of(each, member)
         elif each.effect:
             controls.append(abs(_side(each.effect, 0)))
     if controls:
         detail = f"{sum(controls)} of {len(controls)} intervals exclude no effect"
-        cells["Negative controls marked"] = Cell(f"{sum(controls)}/{len(controls)}", detail)
+        cells[_CONTROLS] = Cell(f"{sum(controls)}/{len(controls)}", detail)
     return cells
 
 
-def _measure(member: Member) -> str:
+def measure_of(member: Member) -> str:
     assert member.figures and member.figures.outcome_type
     return _MEASURES[member.figures.outcome_type]
 
 
-def _cell(figures: OutcomeFigures, measure: str) -> Cell:
-    ratios = {"hazard ratio": figures.hazard_ratio, "risk ratio": figures.risk_ratio}
-    span = ratios.get(measure, figures.effect)
+def main_ratio(figures: OutcomeFigures, member: Member) -> Span | None:
+    return {"hazard ratio": figures.hazard_ratio, "risk ratio": figures.risk_ratio}.get(measure_of(member))
+
+
+def cell_of(figures: OutcomeFigures, member: Member) -> Cell:
+    is_mean = (measure := measure_of(member)) == "mean difference"
+    span = figures.effect if is_mean else main_ratio(figures, member)
     if span is None:
         return Cell()
-    if measure not in ratios:
+    if is_mean:
         text = wording.number(span.estimate, wording.decimals(span))
         return Cell(text, f"{measure} {wording.interval(span)}", _side(span, 0))
     depth = sum(span.low > edge or span.high < 1 / edge for edge in _SHADES_FROM)

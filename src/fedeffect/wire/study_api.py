@@ -127,6 +127,13 @@ class OutcomeFigures(Wire, frozen=True):
     outcome_bounds: Bounds | None = None
 
 
+class Check(Wire, frozen=True):
+    """One of a study's diagnostics."""
+
+    value: float
+    passes: bool
+
+
 class Figures(Wire, frozen=True):
     """A study's row in a comparison. A dry run has only the counts."""
 
@@ -145,6 +152,9 @@ class Figures(Wire, frozen=True):
     """The study's own outcome, then its secondary ones, and then its negative controls."""
     rows_per_patient: int | None = None
     """The most for which one counts. It is null if none is known to have several, and no limit was set."""
+    balance: Check | None = None
+    """The largest standardised difference after weighting, of the covariates and of any history."""
+    equipoise: Check | None = None
 
 
 class Member(Wire, frozen=True):

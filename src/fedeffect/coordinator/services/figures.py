@@ -46,6 +46,12 @@ class _RowLimit(msgspec.Struct):
     has_repeats: bool
 
 
+class _Diagnostic(msgspec.Struct):
+    name: str
+    value: float | None = None
+    verdict: str = "not_evaluated"
+
+
 class _Headline(msgspec.Struct):
     """The little of an estimate that a comparison shows."""
 
@@ -63,6 +69,15 @@ class _Headline(msgspec.Struct):
     secondary_outcomes: dict[str, _Outcome] = {}
     outcome_bounds: study_api.Bounds | None = None
     rows_per_patient: _RowLimit | None = None
+    diagnostics: tuple[_Diagnostic, ...] = ()
+
+    def check(self, *names: str) -> study_api.Check | None:
+        """The worst of those that were evaluated."""
+        found = (each for each in self.diagnostics if each.name in names and each.verdict != "not_evaluated")
+        fails, value = max(
+            ((each.verdict == "fail", each.value or 0.0) for each in found), default=(None, 0.0)
+        )
+        return None if fails is None else study_api.Check(value=value, passes=not fails)
 
 
 def of_counts(content: bytes) -> study_api.Figures:
@@ -97,6 +112,8 @@ def of_estimate(content: bytes, digest: str, outcome: str) -> study_api.Figures:
         outcome_type=headline.outcome_type,
         outcomes=tuple(_outcomes(headline, outcome)),
         rows_per_patient=limit.most if limit and (limit.has_repeats or limit.source == "study") else None,
+        balance=headline.check("balance", "history_balance"),
+        equipoise=headline.check("equipoise"),
     )
 
 

@@ -1,7 +1,8 @@
 """Finds the studies for one page of a listing. It reads the archive a few hundred at a time."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
 
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
@@ -29,6 +30,22 @@ async def newest_first(
             if line.place < place or twins > passed:
                 yield line.place * TWINS + twins, line
         await asyncio.sleep(0)
+
+
+async def page(
+    ledger_cache: LedgerCache, limit: int, before: int | None, row_of: Callable[[ArchiveEntry], str | None]
+) -> tuple[dict[str, list[ArchiveEntry]], int | None]:
+    """So many rows with the studies of each, and the next page's cursor. A study may be in no row."""
+    rows: dict[str, list[ArchiveEntry]] = {}
+    async with aclosing(newest_first(ledger_cache, before)) as lines:
+        async for after, line in lines:
+            if (row := row_of(line)) is None:
+                continue
+            if len(rows) == limit and row not in rows:
+                return rows, before
+            rows.setdefault(row, []).append(line)
+            before = after
+    return rows, None
 
 
 def mentions(view: View, line: ArchiveEntry, words: list[str]) -> bool:

@@ -5,7 +5,7 @@ shows which members it lacks, and repeating it queues just those.
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import partial
 from itertools import pairwise
@@ -17,10 +17,12 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.components import Components
+from fedeffect.coordinator.services import listing
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.figures import of_counts, of_estimate
 from fedeffect.coordinator.services.studies import StudyLookup, StudyService, Turn
 from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.archive import ArchiveEntry
 from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
@@ -54,6 +56,10 @@ class _Entry(msgspec.Struct, frozen=True):
     pair: Pair | None = None
 
 
+class _Titled(msgspec.Struct, frozen=True):
+    title: str
+
+
 class _Listed(records.StoredRecord, frozen=True, kw_only=True):
     """`studies` is a hash of what the members ask, by which a key that is used again is checked."""
 
@@ -81,6 +87,7 @@ class SeriesService:
             FIGURES_CACHED, lambda figures: 1 + len(figures.outcomes)
         )
         self._outcomes: LRUCache[tuple[str, float], tuple[str, str, str]] = LRUCache(STUDIES_CACHED)
+        self._rows: LRUCache[tuple[str, int], str] = LRUCache(FIGURES_CACHED)
 
     async def submit(self, owner: str, submission: study_api.Submission) -> study_api.Series:
         id = api.SERIES_PREFIX + records.study_id(owner, submission.key)
@@ -190,6 +197,37 @@ class SeriesService:
             waiting_for=tuple(sorted(awaited)),
             guesses=tuple(guesses),
         )
+
+    async def folded(
+        self, before: int | None, owner: str | None, state: str | None
+    ) -> tuple[study_api.Listing, dict[str, Counter[api.State]]]:
+        """A page of studies in which a series has one row, and the states of the studies behind each such."""
+        ledger_cache = self._components.ledger_cache
+        await ledger_cache.sync()
+
+        def row_of(line: ArchiveEntry) -> str | None:
+            if owner not in (None, line.owner) or state not in (None, line.state):
+                return None
+            if (key := (line.id, line.place)) not in self._rows:
+                self._rows[key] = self._studies.found(ledger_cache.view, line.id).submitted.series or line.id
+            return self._rows[key]
+
+        rows, cursor = await listing.page(ledger_cache, api.PAGE, before, row_of)
+        shown, states = [], {}
+        for row, lines in rows.items():
+            status = await self._studies.listed(lines[0].id)
+            if len(lines) > 1 and (value := ledger_cache.view.get(SERIES + row)):
+                states[row] = Counter(line.state for line in lines)
+                status = study_api.Status(
+                    study=row,
+                    state=min(states[row], key=_BY_URGENCY.index),
+                    title=msgspec.json.decode(value, type=_Titled).title,
+                    owner=status.owner,
+                    submitted=status.submitted,
+                    dry_run=status.dry_run,
+                )
+            shown.append(status)
+        return study_api.Listing(studies=tuple(shown), before=cursor), states
 
     async def _outcome_of(self, found: StudyLookup) -> tuple[str, str, str]:
         """Its name, measure and definition."""

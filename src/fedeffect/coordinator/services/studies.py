@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing
 from dataclasses import dataclass
 from functools import partial
 
@@ -99,20 +98,19 @@ class StudyService:
     ) -> study_api.Listing:
         await self._ledger_cache.sync()
         words = search.casefold().split()
-        matching: list[tuple[int, str]] = []
-        async with aclosing(listing.newest_first(self._ledger_cache, before)) as lines:
-            async for after, line in lines:
-                is_wanted = owner in (None, line.owner) and state in (None, line.state)
-                if is_wanted and listing.mentions(self._ledger_cache.view, line, words):
-                    matching.append((after, line.id))
-                if len(matching) > limit:
-                    break
-        cursor = matching[limit - 1][0] if len(matching) > limit else None
-        found = [self.found(self._ledger_cache.view, study) for _, study in matching[:limit]]
-        shown = [self.status(await self._shown(each)) for each in found]
+
+        def row_of(line: ArchiveEntry) -> str | None:
+            is_wanted = owner in (None, line.owner) and state in (None, line.state)
+            return line.id if is_wanted and listing.mentions(self._ledger_cache.view, line, words) else None
+
+        rows, cursor = await listing.page(self._ledger_cache, limit, before, row_of)
+        shown = [await self.listed(study) for study in rows]
         return study_api.Listing(
             studies=tuple(each for each in shown if state in (None, each.state)), before=cursor
         )
+
+    async def listed(self, study: str) -> study_api.Status:
+        return self.status(await self._shown(self.found(self._ledger_cache.view, study)))
 
     async def cancel(self, caller: Identity, study: str) -> StudyLookup:
         while not (found := await self._owned(caller, study)).latest.closed and not found.latest.version:

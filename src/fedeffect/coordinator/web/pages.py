@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from fedeffect.console import pages, screens
+from fedeffect.console import estimates, pages, screens
 from fedeffect.coordinator.async_cache import AsyncCache
 from fedeffect.coordinator.compute.pool import ProcessPool
 from fedeffect.coordinator.replica import Coordinator
@@ -50,12 +50,16 @@ class Pages:
     async def _queue(self, call: Call) -> web.Response:
         query = call.request.query
         owner, state, search = query.get("owner", "").strip() or None, _query(call, "state"), query.get("q")
-        listing = await self._studies.list(api.PAGE, _query(call, "before"), owner, state, search or "")
+        before, series = _query(call, "before"), None
+        if search:  # which may be for one study of a series
+            listing = await self._studies.list(api.PAGE, before, owner, state, search)
+        else:
+            listing, series = await self._series_service.folded(before, owner, state)
         results = [each.study for each in listing.studies if each.versions and not each.dry_run]
         lacking = dict(zip(results, await asyncio.gather(*map(self._lacking, results)), strict=True))
         given = {"q": search, "owner": owner, "state": state}
         filters = {name: value for name, value in given.items() if value is not None}
-        return _page(pages.queue_page(listing, filters, lacking).encode())
+        return _page(pages.queue_page(listing, filters, lacking, series).encode())
 
     async def _lacking(self, study: str) -> list[str]:
         """The sites that the study's latest version goes without, largest first."""
@@ -85,8 +89,10 @@ class Pages:
     async def _series(self, call: Call) -> web.Response:
         series = await self._series_service.show(call.request.query.get("id", ""))
         if series.members[0].pair:  # a screen's page is slow to draw
-            series = screens.lightened(series, arm := call.request.query.get("arm"))
-            return _page((await self._pool.run(pages.series_page, series, arm)).encode())
+            view = estimates.View.of(call.request.query)
+            table = await asyncio.to_thread(estimates.every_estimate, series, view)
+            drawn = await self._pool.run(pages.series_page, screens.lightened(series, view.arm), view, table)
+            return _page(drawn.encode())
         return _page(pages.series_page(series).encode())
 
     async def _version(self, call: Call) -> web.Response:
