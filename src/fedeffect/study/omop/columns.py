@@ -15,7 +15,7 @@ GROUPS = {
     "race": {"american_indian": 8657, "asian": 8515, "black": 8516, "pacific_islander": 8557, "white": 8527},
     "ethnicity": {"hispanic": 38003563, "not_hispanic": 38003564},
 }
-"""Each level of these columns, in the order of the alphabet, and the concept whose descendants it takes in."""
+"""Each level of these columns, in sorted order, and the concept whose descendants it takes in."""
 LABELLED = (*GROUPS, CARE_SITE)
 """The columns of text that a cohort has only if its study reads them."""
 
