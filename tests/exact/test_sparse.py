@@ -65,7 +65,7 @@ def test_concepts_that_share_a_cell_make_one_flag(bits):
     listed = np.flatnonzero(rng.random(1 << bits) < 0.7)
     expected = in_cell @ dense[rows]
     assert_holds(stored.flags(rows, Cells(bits, listed)), expected[:, listed].reshape(len(rows), -1))
-    assert stored.patients(rows, bits).tolist() == expected.any(axis=2).sum(axis=0).tolist()
+    assert stored.patients(rows, bits)[0].tolist() == expected.any(axis=2).sum(axis=0).tolist()
 
 
 @pytest.mark.parametrize("concepts", [1, 63, 64, 65, 200])

@@ -184,4 +184,6 @@ def test_concepts_that_share_a_cell_share_its_flags_and_count_once(tmp_path):
         expected = {3 * listed.index(cell(each)) + window for each, window in history if cell(each) in listed}
         assert flags.columns[flags.starts[at] : flags.starts[at + 1]].tolist() == sorted(expected)
     held = [{cell(concept) for concept, _ in history} for history in histories.values()]
-    assert table.history.patients(rows, 3).tolist() == [sum(at in each for each in held) for at in range(8)]
+    assert table.history.patients(rows, 3)[0].tolist() == [
+        sum(at in each for each in held) for at in range(8)
+    ]

@@ -162,7 +162,7 @@ def test_the_budget_can_read_a_cohort_whose_history_has_made_room(tmp_path, monk
         assert node.finder(ALLOWED)(old.manifest.design).read("age", 0, old.rows).tolist() == ages
         assert node.open(new.version) and not node.open(old.version)
     node.compiled(old.manifest.design, ALLOWED)
-    assert node.open(old.version).history.patients(np.arange(old.rows), 4).any()
+    assert node.open(old.version).history.patients(np.arange(old.rows), 4)[0].any()
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,6 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.study.omop.columns import OBSERVED
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
-from tests.estimation.pipeline import wards
 from tests.omop import records as cdm
 from tests.omop.test_budget import DRUGS, answered, hospital, with_main
 
@@ -121,7 +120,6 @@ class Unobserved:
         return getattr(self._table, name)
 
 
-@wards.known("K6: the charge is for the tally of the histories and one step, and there are ten steps")
 def test_the_large_scale_models_are_charged_what_their_totals_tell(study, tmp_path):
     table, requests, cost = study
     rounds = [(each, Request.of(each)) for each in requests if Request.of(each)]

@@ -1,4 +1,4 @@
-"""A site that missed the sparse stage mends its own score, so the others need not answer again."""
+"""A site that missed some of the sparse stage mends its own score, so the others need not answer again."""
 
 import numpy as np
 import pytest
@@ -6,8 +6,10 @@ import pytest
 from benchmarks.accuracy.omop.worlds import drawn
 from fedeffect.combining.totals.misfit import misfits
 from fedeffect.disclosure.sealing.totals import totals_of
+from fedeffect.exact.message import Message
 from fedeffect.local.inprocess import run_study
-from fedeffect.messages.request import header_of
+from fedeffect.messages.learner.sparse.model import SparseModel
+from fedeffect.messages.learner.sparse.request import Request
 from fedeffect.study.parse import parse_study
 from tests.estimation.pipeline.wards import EXACT
 from tests.omop import records as cdm
@@ -34,24 +36,48 @@ def test_a_late_site_adjusts_for_codes_that_sway_treatment_only_there(tmp_path, 
         (tmp_path / site).mkdir()
         tables[site] = cdm.compiled(database, tmp_path / site, STUDY)
     done = run_study(parse_study(STUDY).question(), tables, late=["late"], **EXACT)
-    assert header_of(done.request).fitted_by == ("site0", "site1")
+    assert SparseModel.of(done.request).heard == {"site0": 1, "site1": 1}
     assert abs(done.estimate.effect.estimate) < 2 * done.estimate.standard_error
     totals = totals_of(done.request, done.summaries, done.opening)
     assert misfits(done.request, done.summaries, totals, done.estimate, ["late"]) == []
 
 
-def test_with_half_of_the_patients_late_the_figures_are_those_of_the_whole_plan(tmp_path):
-    """Without its own steps they moved by 0.5 standard errors, on average over the eight outcomes.
+@pytest.fixture(scope="module")
+def move(tmp_path_factory):
+    """From the whole plan's figures, in their standard errors, on average over two draws' eight outcomes.
 
     There is no noise, whose two draws would move them by a fifth of one.
     """
 
-    def effects(draw, late):
-        estimate = run_study(draw.question, draw.cohorts, late=late, **EXACT).estimate
+    def effects(draw, **options):
+        estimate = run_study(draw.question, draw.cohorts, **options, **EXACT).estimate
         return [estimate.effect, *(each.effect for each in estimate.secondary_outcomes.values())]
 
-    moves = []
-    for draw in (drawn("outside", seed, False, tmp_path) for seed in range(2)):
-        for late, whole in zip(effects(draw, ["university"]), effects(draw, []), strict=True):
-            moves.append(3.92 * (late.estimate - whole.estimate) / (whole.high - whole.low))
-    assert abs(np.mean(moves)) < 0.25
+    folder = tmp_path_factory.mktemp("outside")
+    draws = [drawn("outside", seed, False, folder) for seed in range(2)]
+    wholes = [each for draw in draws for each in effects(draw)]
+
+    def mean(**options):
+        pairs = zip((each for draw in draws for each in effects(draw, **options)), wholes, strict=True)
+        return np.mean(
+            [3.92 * (its.estimate - whole.estimate) / (whole.high - whole.low) for its, whole in pairs]
+        )
+
+    return mean
+
+
+def test_with_half_of_the_patients_late_the_figures_are_those_of_the_whole_plan(move):
+    """Without its own steps they moved by 0.5 standard errors."""
+    assert abs(move(late=["university"])) < 0.25
+
+
+@pytest.mark.parametrize("missed", [range(1), range(4, 20)], ids=["the count", "the later steps"])
+def test_sites_that_miss_some_rounds_are_not_counted_twice(move, missed):
+    """With the whole of a late site's own steps, the figures moved by 0.17 standard errors."""
+
+    def mapper(ask, sites, *rest):
+        request = Request.of(Message.decode(ask.args[0]))
+        away = ("county", "veterans") if request and request.number in missed else ()
+        return [None if site in away else ask(site, *its) for site, *its in zip(sites, *rest, strict=True)]
+
+    assert abs(move(mapper=mapper)) < 0.08

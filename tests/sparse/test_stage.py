@@ -1,5 +1,6 @@
 """The sparse stage's rounds, over sites in memory."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -13,12 +14,12 @@ from fedeffect.exact.sparse import concept_hashes
 from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse import history
 from fedeffect.learner.site.sparse.answers import answer
+from fedeffect.learner.site.sparse.own_steps import with_own_steps
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import FURTHEST
 from tests.disclosure.totals import total_of
-from tests.estimation.pipeline.wards import known
 from tests.sparse import network
 from tests.sparse.network import WINDOWS, World, sources_of
 
@@ -43,7 +44,12 @@ def make(seed, sizes=(3000, 2000, 1000, 9), strength=0.6, ageing=0.3):
 
 
 def scores_of(model, sources):
-    return np.hstack([Scored.of(model, source).scores for source in sources.values()])
+    """As the dense learner reads them."""
+    finished = (
+        with_own_steps(Scored.of(model, source), model, source, network.PROBLEM, site)
+        for site, source in sources.items()
+    )
+    return np.hstack([each.scores for each in finished])
 
 
 def rounds(sources, limits):
@@ -87,11 +93,12 @@ def test_without_noise_it_stops_next_to_the_pooled_lassos_optimum_which_more_ste
 
 def test_a_site_of_many_pages_fits_on_all_of_them(tmp_path, monkeypatch):
     sources = sources_of(make(0, sizes=(9000,))[0], tmp_path)
-    whole = network.fit(sources, Limits(), 0)
+    exact = Limits(mu=math.inf)  # since each fit would draw its own noise
+    whole = network.fit(sources, exact, 0)
     monkeypatch.setattr("fedeffect.learner.site.pages.PAGE_ROWS", 2000)
-    paged = network.fit(sources, Limits(), 0)
+    paged = network.fit(sources, exact, 0)
     assert paged.information == pytest.approx(whole.information, rel=0.02)
-    assert np.corrcoef(scores_of(whole, sources)[0], scores_of(paged, sources)[0])[0, 1] > 0.99
+    assert np.corrcoef(scores_of(whole, sources)[0], scores_of(paged, sources)[0])[0, 1] > 0.995
 
 
 def test_no_request_lists_a_rare_concept(tmp_path):
@@ -200,24 +207,33 @@ def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, 
     assert np.isfinite([*model.centres, *model.scales, model.penalty]).all() and (model.scales > 0).all()
 
 
-@pytest.fixture(scope="module")
-def left_of_faint_confounding(tmp_path_factory):
-    """Most of it is by codes that too few patients have to be listed. One draw leaves 20 to 70%."""
+def left_of_confounding(worlds, folder):
+    """Over what there was, by least squares. Each world comes with its true score."""
     before = after = 0.0
-    for seed in range(48):
-        world, truth = make(seed, sizes=(600, 400), strength=0.3, ageing=0.0)
-        sources = sources_of(world, tmp_path_factory.mktemp("faint"))
+    for seed, (world, truth) in enumerate(worlds):
+        sources = sources_of(world, folder / str(seed))
         scores = scores_of(network.fit(sources, Limits(), seed), sources)
-        crude = np.column_stack([world.treated, np.eye(2)[world.site]])
+        crude = np.column_stack([world.treated, np.eye(len(sources))[world.site]])
         before += np.linalg.lstsq(crude, truth)[0][0]
         after += np.linalg.lstsq(np.column_stack([crude, scores.T]), truth)[0][0]
     return abs(after) / abs(before)
 
 
-def test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound(left_of_faint_confounding):
-    assert left_of_faint_confounding < 0.44
+def test_a_small_cohorts_score_leaves_under_a_third_of_what_faint_codes_confound(tmp_path):
+    """Double selection on the pooled rows leaves 35%. One draw leaves from none to 70%."""
+    worlds = (make(seed, sizes=(600, 400), strength=0.3, ageing=0.0) for seed in range(192))
+    assert left_of_confounding(worlds, tmp_path) < 1 / 3
 
 
-@known("W3: it leaves 43%")
-def test_a_small_cohorts_score_leaves_under_a_third_of_what_faint_codes_confound(left_of_faint_confounding):
-    assert left_of_faint_confounding < 1 / 3
+def test_a_few_strong_codes_among_thousands_are_not_overcorrected(tmp_path):
+    """With one slope for the whole score, about a seventh of their confounding came back reversed."""
+
+    def few_strong(seed):
+        rng = np.random.default_rng(seed)
+        shares = np.append(np.geomspace(0.3, 0.03, 200), np.geomspace(0.03, 0.005, 1800))
+        flags = rng.random((8000, len(shares)), np.float32) < shares
+        truth = (flags[:, :150:15] - shares[:150:15]) @ np.resize([0.8, -0.8], 10)
+        treated, site = rng.random(8000) < expit(truth), np.arange(8000) // 2000
+        return World(sparse.csr_array(flags), site, rng.normal(size=8000), treated), truth
+
+    assert left_of_confounding(map(few_strong, range(3)), tmp_path) < 0.02

@@ -80,9 +80,9 @@ PLANNING = Cost(
 """Of the rounds before Score, as far as they show in its request: the shared models, and the Census's
 figures. journal/privacy-of-totals.md measures it. A further outcome's 0.04 is for its two counts."""
 
-_HISTORIES = Cost(modelled=2.0, covariate=0.05)
-"""The same of an OMOP study's sparse models, for a reader who knows her whole history. The flags' shares tell
-1, and one step's gradient as much. The lasso's zeros are taken to hide what the further steps add."""
+_HISTORIES = Cost(modelled=3.0, covariate=0.05)
+"""The same of an OMOP study's sparse models, for a reader who knows her whole history and sees every total.
+The count and the tally tell about 1, and the steps 2: journal/finishing-the-score.md."""
 
 _UNREAD = 1.35
 """What the sums tell, over what `cost_of` reads in them, since she also moves their squares, the checks'

@@ -70,8 +70,6 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     """Likewise: the mark of what most sites call each set's local ids."""
     groups: tuple[tuple[str, ...], ...] = ()
     """In the learner's rounds: the sites whose sealed sums are opened together. Any other joins the last."""
-    fitted_by: tuple[str, ...] = ()
-    """After the sparse stage: the sites that answered all of its rounds. Any other takes steps of its own."""
     indicators: tuple[int, ...] = ()
     """The places of the subgroups that the request's models read: see `learner/subgroup_models.py`."""
     fits_others: bool = False

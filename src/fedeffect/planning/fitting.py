@@ -49,8 +49,8 @@ class Fits:
     treated_share: float
     indicators: Indicators  # all the subgroups that need models of their own
     concept_names: tuple[ConceptName, ...] = ()  # until the sparse model has taken what it needs
-    fitted_by: Sites | None = None  # the sites that have answered every round of the sparse fit
     sparse_fit: sparse.State | None = None
+    has_fitted_sparse: bool = False
     sparse_model: SparseModel | None = None
     dense_fits: tuple[tuple[Indicators, pipeline.State], ...] = ()
     dense_models: tuple[tuple[Indicators, SharedModels], ...] = ()
@@ -60,7 +60,7 @@ class Fits:
     def begun(self, header: Header) -> "Fits":
         """With every fit running that is still needed, and waits for no other."""
         question, problem = header.question, problem_in(header)
-        if question.intake.has_history and self.fitted_by is None and not self.sparse_fit:
+        if question.intake.has_history and not (self.sparse_fit or self.has_fitted_sparse):
             return replace(
                 self, sparse_fit=sparse.begin(problem, len(design_of(question).windows), self.sizes)
             )
@@ -122,15 +122,14 @@ class Fits:
     def advanced(self, header: Header, totals: Sequence[Total], summaries: Mapping[str, Message]) -> "Fits":
         """After one section of a round."""
         if self.sparse_fit:
-            heard = tuple(
-                sorted(summaries.keys() & (summaries if self.fitted_by is None else self.fitted_by))
-            )
             after = self.sparse_fit.advanced(totals, summaries)
             if isinstance(after, sparse.State):
-                return replace(self, fitted_by=heard, sparse_fit=after)
+                return replace(self, sparse_fit=after)
             baseline = len(design_of(header.question).baseline)
             model = named(after, self.concept_names, baseline) if len(after.checked) else None
-            return replace(self, fitted_by=heard, sparse_fit=None, sparse_model=model, concept_names=())
+            return replace(
+                self, sparse_fit=None, has_fitted_sparse=True, sparse_model=model, concept_names=()
+            )
         if header.fits_others:
             assert self.further_fit is not None
             if isinstance(others := self.further_fit.advanced(totals, summaries), further.State):

@@ -97,7 +97,6 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
 def _following(header: Header, memory: _Memory) -> Step:
     fits = memory.fits.begun(header)
     memory = dataclasses.replace(memory, fits=fits)
-    header = replace(header, fitted_by=() if fits.sparse_fit else fits.fitted_by or ())
     counts = [] if fits.has_speakers else _censuses(header, memory)
     sections = [*fits.sections(header, MOST_SECTIONS - bool(counts)), *counts][:MOST_SECTIONS]
     if not sections:

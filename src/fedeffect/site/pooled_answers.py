@@ -183,10 +183,9 @@ def _opened(
         model = SparseModel.of(request)
         learned_from = as_shared
         if model and source:
-            learned_from = as_shared = scored = Scored.of(model, source)
-            if site not in header.fitted_by:
-                problem = problem_of(for_models.question, header.encoding, header.question.whom)
-                learned_from = with_own_steps(scored, model, source, problem)
+            as_shared = scored = Scored.of(model, source)
+            problem = problem_of(for_models.question, header.encoding, header.question.whom)
+            learned_from = with_own_steps(scored, model, source, problem, site)
         yield _Rows(
             encoded,
             header.question,

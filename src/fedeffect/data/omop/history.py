@@ -4,6 +4,7 @@ An entry is four bytes: the concept's place in the cohort's list of concepts, an
 The list is in the order of the concepts' hashes, so a row's entries are in the order of any request's cells.
 """
 
+import math
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop.arrays import Whole, ranges
 from fedeffect.exact import native
+from fedeffect.exact.maths import Floats
 from fedeffect.exact.sparse import SparseFlags, concept_hashes
 from fedeffect.study.omop.events import Cells, Rows
 from fedeffect.support import checked, checkpoints
@@ -23,6 +25,7 @@ WINDOW_BITS = 8
 _WINDOW_MASK = (1 << WINDOW_BITS) - 1
 MOST_CONCEPTS = 1 << (32 - WINDOW_BITS)
 _COUNTED_ROWS = 4096  # at a time
+_WHOLE = 256  # a row's weight is rounded down to one part in this
 
 Entries = NDArray[np.uint32]
 Words = NDArray[np.int64]
@@ -42,15 +45,17 @@ class StoredHistory:
         """Every concept that any row has. It must not leave the site."""
         return self._read("concepts", np.int64, 0, self._sums["concepts"].size // 8)
 
-    def patients(self, rows: Rows, bits: int) -> NDArray[np.int64]:
+    def patients(self, rows: Rows, bits: int, most: float = math.inf) -> tuple[Floats, float]:
         cells = np.unique(self._cells(bits))
-        counts = np.zeros(1 << bits, np.int64)
+        counts, weight = np.zeros(1 << bits), 0.0
         for start in range(0, len(rows), _COUNTED_ROWS):
             checkpoints.check()
             block = rows[start : start + _COUNTED_ROWS]
             flags = self._flags(block, Cells(bits, cells), [_WINDOW_MASK])
-            counts[cells] += flags.column_sums(np.ones(len(block)))
-        return counts
+            weights = np.floor(_WHOLE * np.sqrt(np.minimum(most / np.maximum(flags.lengths, 1), 1.0)))
+            counts[cells] += flags.column_sums(weights) / _WHOLE
+            weight += float(weights.sum()) / _WHOLE
+        return counts, weight
 
     def flags(self, rows: Rows, cells: Cells) -> SparseFlags:
         return self._flags(rows, cells, [1 << window for window in range(self.windows)])

@@ -48,8 +48,8 @@ class _Moved:
     def windows(self) -> int:
         return self.history.windows
 
-    def patients(self, rows: Places, bits: int) -> NDArray[np.int64]:
-        return self.history.patients(self.moved(rows), bits)
+    def patients(self, rows: Places, bits: int, most: float = np.inf) -> tuple[NDArray[np.float64], float]:
+        return self.history.patients(self.moved(rows), bits, most)
 
     def flags(self, rows: Places, cells: Cells) -> SparseFlags:
         return self.history.flags(self.moved(rows), cells)

@@ -63,4 +63,4 @@ class HistoryFlags:
     @classmethod
     def of(cls, model: SparseModel) -> "HistoryFlags":
         selected = int(np.count_nonzero(model.coefficients[TREATMENT]))
-        return cls(model.checked, floats(model.shares) * SHARE_UNIT, model.named, selected, len(model.scales))
+        return cls(model.checked, floats(model.shares) * SHARE_UNIT, model.named, selected, model.scores)

@@ -63,8 +63,11 @@ class History(Protocol):
     @property
     def windows(self) -> int: ...
 
-    def patients(self, rows: Rows, bits: int) -> NDArray[np.int64]:
-        """For each of the `2**bits` cells, how many of these rows have a concept of it in any window."""
+    def patients(self, rows: Rows, bits: int, most: float = ...) -> tuple[NDArray[np.float64], float]:
+        """For each of the `2**bits` cells, the weight of the rows that have a concept of it in any window.
+
+        Then all the rows' weight. A row weighs 1, or less so that its squares add up to no more than `most`.
+        """
 
     def flags(self, rows: Rows, cells: Cells) -> SparseFlags:
         """It reads from the first of the rows to the last, so give it a block at a time."""

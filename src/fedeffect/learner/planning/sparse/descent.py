@@ -50,17 +50,21 @@ class Descent:
         at_zero = Measured(gradient.values - change.values, gradient.variances + change.variances)
         return cls.at_zero(at_zero, diagonal)._taught(trial, change)
 
-    def given(self, trial: Floats, gradient: Measured, change: Measured, penalties: Floats) -> "Descent":
-        """After a round at `trial`. It moves only as far towards it as lowers the penalised loss."""
+    def share_of(self, gradient: Measured, change: Measured) -> Floats:
+        """That of a new gradient in the average of all."""
         carried = self.gradient.variances + change.variances
-        share = (carried + _TINY) / (carried + gradient.variances + _TINY)  # of the new one
+        return (carried + _TINY) / (carried + gradient.variances + _TINY)
+
+    def given(self, trial: Floats, gradient: Measured, change: Measured, penalty: float) -> "Descent":
+        """After a round at `trial`. It moves only as far towards it as lowers the penalised loss."""
+        share = self.share_of(gradient, change)
         at_trial = (1 - share) * (self.gradient.values + change.values) + share * gradient.values
         at_start = at_trial - change.values
         step = trial - self.at
         curvature = float(linalg.dot(step, change.values))
         points = self.at + _FRACTIONS[:, None] * step
         losses = _FRACTIONS * (linalg.dot(step, at_start) + _FRACTIONS * curvature / 2)
-        best = int(np.argmin(losses + total(penalties * np.abs(points))))
+        best = int(np.argmin(losses + penalty * total(np.abs(points))))
         averaged = Measured(at_start + _FRACTIONS[best] * change.values, share * gradient.variances)
         return replace(self, at=points[best], gradient=averaged)._taught(step, change)
 
@@ -71,9 +75,9 @@ class Descent:
         steps = np.vstack([self.steps, step])
         return replace(self, steps=steps, changes=np.vstack([self.changes, change.values]))
 
-    def proposal(self, penalties: Floats) -> tuple[Floats, float]:
+    def proposal(self, penalty: float) -> tuple[Floats, float]:
         """The minimum of the penalised quadratic model, and that model's curvature along the step to it."""
-        free = np.flatnonzero((self.at != 0) | (np.abs(self.gradient.values) > _NEAR * penalties))
+        free = np.flatnonzero((self.at != 0) | (np.abs(self.gradient.values) > _NEAR * penalty))
         trial = np.zeros_like(self.at)
         if not len(free):
             return trial, 0.0
@@ -82,7 +86,7 @@ class Descent:
         model = replace(model, vectors=model.vectors[:, free])
         scales = scales[free]
         start = self.at[free] / scales
-        goal = _minimum(model, start, self.gradient.values[free] * scales, penalties[free] * scales)
+        goal = _minimum(model, start, self.gradient.values[free] * scales, penalty * scales)
         trial[free] = goal * scales
         return trial, float(linalg.dot(goal - start, model.times(goal - start)))
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact import linalg
-from fedeffect.exact.maths import Floats
+from fedeffect.exact.maths import Floats, total
 from fedeffect.learner.planning.sparse.descent import Descent, Measured
 from fedeffect.learner.planning.sparse.penalty import FEW_ROWS, chosen_penalty
 from fedeffect.learner.planning.trust import Groups
@@ -19,7 +19,6 @@ from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, Request
 _STRIDE = 5.0  # as a multiple of the usual change in a patient's chance
 _LEAST_STRIDE = 0.125
 _LEAST_INFORMATION = 0.001
-_PROHIBITIVE = 1e6  # a penalty
 _SETTLED, _SETTLED_IF_FEW, _NEGLIGIBLE = 0.03, 0.01, 3.0
 """A short step's chi-squared, as a share of the score's own, and beyond that. In few rows, further steps
 average the noise, and so let the penalty fall."""
@@ -44,17 +43,12 @@ class Fit:
     information: float  # of a usual row, on the intercept
     signal: float  # the score's chi-squared, over the rows
     is_of_censoring: bool
-    is_relaxed: bool = False
-    """Whether the lasso has chosen its columns. Those then have no penalty, and the rest stay at zero."""
-
-    @property
-    def penalties(self) -> Floats:
-        if self.is_relaxed:
-            return np.where(self.descent.at != 0, 0.0, _PROHIBITIVE)
-        return np.full(len(self.descent.at), self.penalty)
+    heard: dict[str, float]
+    """What each site's patients count for in the gradient, over what they would if no site missed a step."""
+    noise: Floats  # the variance that it adds to the gradient
 
     def proposal(self) -> "Proposal":
-        point, curvature = self.descent.proposal(self.penalties)
+        point, curvature = self.descent.proposal(self.penalty)
         usual_change = math.sqrt(max(curvature, 0.0) * self.information)
         stride = min(max(_STRIDE * usual_change, _LEAST_STRIDE), 1.0)
         share = _SETTLED if self.rows >= FEW_ROWS or self.is_of_censoring else _SETTLED_IF_FEW
@@ -67,6 +61,12 @@ class Fit:
             self.is_of_censoring
             or abs(self.signal - earlier.signal) < _STEADY * self.signal + _UNSEEN / self.rows
         )
+
+    @property
+    def errors(self) -> Floats:
+        """(2, columns): the standard deviations that sampling, and the noise, give each coefficient."""
+        diagonal = self.descent.diagonal
+        return np.sqrt([diagonal / self.rows, self.noise]) / diagonal
 
     @property
     def optimism(self) -> float:
@@ -109,18 +109,25 @@ def stepped(earlier: Fit | None, request: Request, m: int, groups: Groups, sprea
 
     trial = request.coefficients[m, 1] * COEFFICIENT_UNIT
     gradient = measured("gradient", 1.0)
-    change = measured("change", request.strides[m])
+    change = measured("change", request.strides[m] / _STRIDE)
+    heard = {site: rows / answered for group in groups.totals for site in group.sites}
+    noise, of_change = (groups.noise(name)[m] / (answered * answered) for name in ("gradient", "change"))
     if earlier is None:
-        descent = Descent.probed(trial, gradient, change, diagonal)
+        descent, noise = Descent.probed(trial, gradient, change, diagonal), noise + of_change
     else:
         known = earlier.descent.gradient
         known = replace(known, variances=known.variances + diagonal * (1 / earlier.rows - 1 / rows))
         descent = replace(earlier.descent, gradient=known, diagonal=diagonal)
-        descent = descent.given(trial, gradient, change, earlier.penalties)
-        if earlier.is_relaxed:
-            return replace(earlier, descent=descent, rows=rows, information=information, signal=signal)
+        shares = descent.share_of(gradient, change)
+        noise = np.square(shares) * noise + np.square(1 - shares) * (earlier.noise + of_change)
+        new = float(linalg.dot(shares, spread) / total(spread))
+        heard = {
+            site: new * heard.get(site, 0.0) + (1 - new) * earlier.heard.get(site, 0.0) * rows / earlier.rows
+            for site in sorted(heard | earlier.heard)
+        }
+        descent = descent.given(trial, gradient, change, earlier.penalty)
     place = request.moving[m]
     penalty = chosen_penalty(
         descent, rows, _share(groups, place), signal if earlier and place == TREATMENT else None
     )
-    return Fit(descent, penalty, rows, information, signal, place != TREATMENT)
+    return Fit(descent, penalty, rows, information, signal, place != TREATMENT, heard, noise)

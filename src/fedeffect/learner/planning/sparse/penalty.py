@@ -11,7 +11,7 @@ from fedeffect.exact.maths import Floats, bisect, normal_cdf, total
 from fedeffect.learner.planning.sparse.descent import Descent
 
 SMALL_ROWS = 2400
-"""A smaller study shows more of its coefficients, and so takes fewer steps: journal/small-omop-studies.md."""
+"""A smaller study has a lighter penalty, and takes fewer steps: journal/small-omop-studies.md."""
 
 _SHARE_OF_SIGNAL = 0.8
 """Chance alone may take so many columns past the penalty, for each unit of the score's chi-squared."""
@@ -19,7 +19,7 @@ _FEWEST, _USUAL, _MOST_EACH = 1 / 100, 1 / 25, 1 / 16  # such columns, for each 
 FEW_ROWS = 6000
 """In fewer rows, a code that confounds is too faint to stand out by itself, so their budget may be more."""
 _SMALL_MOST_EACH = 1 / 6
-_SHARE_OF_EXCESS = 4.0
+_SHARE_OF_EXCESS = 12.0
 """As `_SHARE_OF_SIGNAL`, for each unit by which all the columns' chi-squareds together exceed chance's."""
 _LEAST, _SMALL_LEAST, _MOST = 4.0, 1.0, 4096.0  # on the loss summed over rows
 _QUANTILES = 512  # of the columns' deviations, which stand for them all

@@ -15,7 +15,7 @@ from fedeffect.exact.message import Message
 from fedeffect.learner.planning.interface import Grouping, Sites
 from fedeffect.learner.planning.sparse import vetting
 from fedeffect.learner.planning.sparse.fitting import Fit, Proposal, probes, stepped
-from fedeffect.learner.planning.sparse.penalty import FEW_ROWS, SMALL_ROWS
+from fedeffect.learner.planning.sparse.penalty import SMALL_ROWS
 from fedeffect.learner.planning.trust import Groups
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
@@ -36,9 +36,9 @@ _SURE = 4.0
 """A cell is listed if its count passes _LEAST_PATIENTS by so many times its noise."""
 _MOST_FLAGS = 1 << 17
 _MOST_COLUMNS = 1 << 15
-_ROWS_EACH = 4
+_ROWS_EACH, _FEW_COLUMNS = 4, 600
 """A column is fitted for so many rows at most, since the noise's variance is columns / rows of
-sampling's. Twice as many are checked for balance."""
+sampling's. Twice as many are checked for balance, and those are all fitted if they are few."""
 _SPARE, _LEAST_ROOM = 1.5, 8000  # rows
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
@@ -80,7 +80,7 @@ class State:
             site for each in opened if vetting.is_impossible(request, each, state.rows) for site in each.sites
         }
         if doubted and not state.is_apart:
-            return replace(state, is_apart=True)
+            return replace(state, request=replace(request, arms=(0, 0)), is_apart=True)
         state = replace(state, is_apart=False, distrusted=(*state.distrusted, *sorted(doubted)))
         opened = [each for each in opened if doubted.isdisjoint(each.sites)]
         if request.asks_leanings and opened:
@@ -91,6 +91,8 @@ class State:
         if not opened:
             return state.model if state.lost + 1 == _MOST_LOST else replace(state, lost=state.lost + 1)
         groups = Groups(opened, floats([total(each.patients) for each in opened]), np.ones(len(opened)))
+        control, treated = total(floats([each.patients for each in opened]), 0).tolist()
+        state = replace(state, request=replace(state.request, arms=(round(control), round(treated))))
         if request.stage == "count":
             return _after_count(state, groups)
         if request.stage == "tally":
@@ -120,13 +122,12 @@ def _after_count(state: State, groups: Groups) -> State | SparseModel:
     if not len(listed):
         return state.model
     histories = replace(request.histories, listed=listed)
-    of_flags = np.repeat(counts[listed] / groups.trusted_rows, histories.windows)
+    of_flags = np.repeat(counts[listed] / max(float(groups.sum("weight")[0]), 1.0), histories.windows)
     of_bands = [np.full(bands, 1 / bands) for bands in band_counts(request.problem.covariates)]
     shares = _in_units(np.concatenate([of_flags, *of_bands]))
     fitted = np.arange(len(shares), dtype=np.int32)
-    return replace(
-        state, request=replace(request, stage="tally", histories=histories, fitted=fitted, shares=shares)
-    )
+    request = replace(request, stage="tally", histories=histories, fitted=fitted, shares=shares)
+    return replace(state, request=request, model=replace(state.model, counted=_sites(groups)))
 
 
 def _after_tally(state: State, groups: Groups) -> State | SparseModel:
@@ -136,17 +137,19 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
     patients = groups.sum("patients")
     least = _LEAST_PATIENTS + 2 * np.sqrt(groups.noise("patients"))
     shares = _in_units(patients / rows) * (patients >= least)
-    checked = _greatest(patients[:width], shares[:width] > 0, min(_MOST_COLUMNS, 2 * int(rows) // _ROWS_EACH))
-    model = _with_scales(_unfitted(request, checked, shares[checked]), [-1], groups)
+    most = min(_MOST_COLUMNS, 2 * int(rows) // _ROWS_EACH)
+    checked = _greatest(patients[:width], shares[:width] > 0, most)
+    counted = tuple(site for site in _sites(groups) if site in state.model.counted)
+    model = _with_scales(replace(_unfitted(request, checked, shares[checked]), counted=counted), [-1], groups)
     spread = groups.sum("spread")
     is_varied = (shares > 0) & (spread >= least)
-    fitted = _greatest(spread, is_varied, min(_MOST_COLUMNS, int(rows) // _ROWS_EACH))
+    fitted = _greatest(spread, is_varied, min(most, max(int(rows) // _ROWS_EACH, _FEW_COLUMNS)))
     if not (fitted < width).any():
         return model
     spread = spread[fitted] / rows
     pairs = np.array([_coefficients(0 * probe, probe) for probe in probes(groups, fitted, spread)])
     request = replace(request, stage="step", fitted=fitted, shares=shares[fitted], asks_leanings=True)
-    request = replace(request, coefficients=pairs, strides=(1.0,) * len(pairs))
+    request = replace(request, coefficients=pairs, strides=(1.0,) * len(pairs), arms=(0, 0))
     return replace(state, request=request, model=model, rows=rows, spread=spread, is_apart=True)
 
 
@@ -158,17 +161,11 @@ def _after_step(state: State, groups: Groups) -> State | SparseModel:
     moving: dict[int, Proposal] = {}
     for m, place in enumerate(request.moving):
         fit = stepped(fits.get(place), request, m, groups, state.spread)
-        if not fit.is_relaxed:
-            proposal = fit.proposal()
-            has_converged = steps >= _LEAST_STEPS and proposal.is_short and fit.is_steady(fits[place])
-            # In more rows, shrinkage leaves too little bias to matter.
-            if place == TREATMENT and state.rows < FEW_ROWS and (has_converged or left == 1):
-                fit = replace(fit, is_relaxed=True)
-                moving[place] = fit.proposal()
-            elif has_converged:
-                fit = replace(fit, descent=replace(fit.descent, at=proposal.point))
-            elif left:
-                moving[place] = proposal
+        proposal = fit.proposal()
+        if steps >= _LEAST_STEPS and proposal.is_short and fit.is_steady(fits[place]):
+            fit = replace(fit, descent=replace(fit.descent, at=proposal.point))
+        elif left:
+            moving[place] = proposal
         fits[place] = fit
         model = _with_fit(model, request, m, fit)
     if not moving:
@@ -179,6 +176,10 @@ def _after_step(state: State, groups: Groups) -> State | SparseModel:
     )
     request = replace(request, settled=tuple(place for place in fits if place not in moving))
     return replace(state, request=request, model=model, steps=steps, fits=tuple(fits.values()))
+
+
+def _sites(groups: Groups) -> Sites:
+    return tuple(sorted(site for group in groups.totals for site in group.sites))
 
 
 def _greatest(values: Floats, eligible: NDArray[np.bool_], most: int) -> NDArray[np.int32]:
@@ -198,9 +199,8 @@ def _coefficients(*points: Floats) -> NDArray[np.int16]:
 def _unfitted(request: Request, checked: NDArray[np.int32], shares: NDArray[np.int32]) -> SparseModel:
     count = len(sparse_models(request.problem))
     coefficients = np.zeros((count, request.histories.width), np.int16)
-    return SparseModel(
-        request.histories, checked, shares, coefficients, np.zeros(count + 1), np.ones(count + 1)
-    )
+    centres, scales, errors = np.zeros(count + 1), np.ones(count + 1), np.zeros((2, 0), np.int16)
+    return SparseModel(request.histories, checked, shares, coefficients, centres, scales, errors)
 
 
 def _with_fit(model: SparseModel, request: Request, m: int, fit: Fit) -> SparseModel:
@@ -216,8 +216,11 @@ def _with_fit(model: SparseModel, request: Request, m: int, fit: Fit) -> SparseM
     model = replace(model, coefficients=coefficients, centres=centres)
     if place != TREATMENT:
         return model
+    is_chosen = coefficients[place, request.fitted[of_history]] != 0
     return replace(
         model,
+        errors=_coefficients(*fit.errors[:, of_history][:, is_chosen]),
+        heard={site: round(min(share, 1.0), 2) for site, share in fit.heard.items()},
         penalty=fit.penalty * fit.rows,
         information=fit.information * fit.rows,
         optimism=fit.optimism,

@@ -19,6 +19,7 @@ from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.columns import band_flags, breadth, discretion
 from fedeffect.messages.learner.sparse.request import (
     COEFFICIENT_UNIT,
+    MOST_CONCEPTS,
     MOST_SCORE,
     Request,
     sparse_models,
@@ -34,7 +35,9 @@ def answer(request: Request, source: CohortHistory, site: str) -> Vector:
 
     def of_page(page: Page, sample: Sample) -> Sums:
         if flags is None:
-            return {"cells": floats(source.patients(page.start, page.stop, request.histories.bits))}
+            rows = source.table_rows(page.start, page.stop)
+            cells, weight = source.history.patients(rows, request.histories.bits, MOST_CONCEPTS)
+            return {"cells": cells, "weight": floats([weight])}
         design = _Design(request, source, flags.of_rows(page.start, page.stop), sample)
         if request.stage == "tally":
             return _tally(request, design, sample)

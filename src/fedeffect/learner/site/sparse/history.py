@@ -11,7 +11,7 @@ from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
 from fedeffect.cohort.store import Pieces
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message, sha256
-from fedeffect.exact.sparse import SparseFlags, Whole
+from fedeffect.exact.sparse import SparseFlags
 from fedeffect.learner.site.sparse.flags import Result, StoredFlags, chunks_of
 from fedeffect.messages.learner.sparse.columns import Histories
 from fedeffect.study.omop.events import History, Rows
@@ -74,10 +74,6 @@ class CohortHistory:
             ]
 
         return CohortHistory(_FirstRows(self.cohort, firsts), self.history, table_rows, f"{self.name} firsts")
-
-    def patients(self, start: int, stop: int, bits: int) -> Whole:
-        """Of these rows, in each cell."""
-        return self.history.patients(self.table_rows(start, stop), bits)
 
     def flags(self, histories: Histories) -> StoredFlags:
         workspace, cells = self.cohort.workspace, histories.cells

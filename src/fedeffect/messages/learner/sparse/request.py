@@ -27,9 +27,17 @@ COEFFICIENT_UNIT = 2.0**-12
 SHARE_UNIT = 2.0**-24
 CELL_NOISE = 10.0
 """In patients. It hides a hundred concepts together as well as a noise of 1 hides one."""
+MOST_CONCEPTS = 50
+"""A patient with more has a lower weight in the count, so that she moves it no further."""
 
 MOST_SCORE = 8.0
 """A score or a breadth counts in its moments as no further than this from zero."""
+
+_ON_SHARES, _ON_CHANGES, _ON_EARLY_GRADIENTS, _ON_LATE_GRADIENTS = 2.0, 1.5, 1.7, 6.0
+"""Multiples of `Request.noise`, by which all the rounds together tell no more than the budget charges.
+After the early rounds the gradient is carried on by its changes: journal/finishing-the-score.md."""
+_EARLY_ROUNDS = 6
+_ARM_EACH, _MOST_COARSE = 80, 3.0
 
 _KEY = "sparse"
 _STEPS_IN_PATIENT = 8
@@ -63,6 +71,8 @@ class Request:
     """The places of the `sparse_models` that have converged. The other fields leave them out."""
     room: int = MOST_ROOM
     """The rows for which the sums have bits."""
+    arms: tuple[int, int] = (0, 0)
+    """About how many patients each has in the smallest total. A count of many can bear more noise."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -89,27 +99,30 @@ class Request:
     def layout(self) -> Layout:
         if self.stage == "count":
             cells = Part("cells", (1 << self.histories.bits,), 1.0, CELL_NOISE, wraps=True)
-            return Layout((cells.within(self.room),))
+            return Layout((cells.within(self.room), part("weight", [CELL_NOISE])))
         models = len(self.moving)
-        moments = [COUNT_NOISE * MOST_SCORE / 4, COUNT_NOISE * MOST_SCORE**2 / 4]
-        information = part("information", [[COUNT_NOISE / 4, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
+        of_counts = COUNT_NOISE * np.clip(floats(self.arms) / _ARM_EACH, 1.0, _MOST_COARSE)
+        coarse = float(of_counts.max())
+        moments = [coarse * MOST_SCORE / 4, coarse * MOST_SCORE**2 / 4]
+        information = part("information", [[coarse / 3, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
         shares = np.where(self.fitted < self.histories.width, self.shares * SHARE_UNIT, 1.0)
-        parts = [self._by_column("gradient", [[1.0]] * models, shares), information]
+        multiple = _ON_EARLY_GRADIENTS if self.number < _EARLY_ROUNDS else _ON_LATE_GRADIENTS
+        parts = [self._by_column("gradient", [[1.0]] * models, shares, multiple), information]
         if self.stage == "tally":  # whose shares are guesses, perhaps without some sites
-            counts = self._by_column("patients", 1.0, 1.0), self._by_column("spread", 1.0, 1.0)
-            return Layout((*parts, *counts, part("moments", [moments])))
+            counts = (self._by_column(name, 1.0, 1.0, _ON_SHARES) for name in ("patients", "spread"))
+            return Layout((*parts, *counts, part("moments", [moments])), count_noise=of_counts)
         parts += [
-            self._by_column("change", floats(self.strides)[:, None], shares),
+            self._by_column("change", floats(self.strides)[:, None], shares, _ON_CHANGES),
             part("moments", [moments] * models),
         ]
         if self.asks_leanings:
             lines = DesignColumns(self.problem.covariates).treatment + 1
             parts.append(part("leanings", np.full(lines, COUNT_NOISE * np.sqrt(lines))))
-        return Layout(tuple(parts))
+        return Layout(tuple(parts), count_noise=of_counts)
 
-    def _by_column(self, name: str, reach: ArrayLike, shares: ArrayLike) -> Part:
+    def _by_column(self, name: str, reach: ArrayLike, shares: ArrayLike, multiple: float) -> Part:
         """Sums of values within `reach` of zero, over these shares of the rows: journal/word-widths.md."""
-        noise = floats(reach) * self.noise
+        noise = multiple * floats(reach) * self.noise
         unit = np.ldexp(1 / _STEPS_IN_PATIENT, np.frexp(floats(reach))[1] - 1)
         most = floats(reach) * floats(shares) * self.room
         return Part(name, noise.shape, unit, noise, wraps=True).within(most)

@@ -1,0 +1,3 @@
+# Finishing the score of histories
+
+The trials are being written up.
