@@ -18,9 +18,9 @@ from fedeffect.planning.cohort.outcome_bounds import Bounds, rounded_outwards
 from fedeffect.study.outcomes import continuous_outcomes
 
 _NEIGHBOURS = 3
-"""So many bins together must surely hold more patients than a small cell."""
+"""A tail must surely hold more patients than a small cell, with the noise of so many bins."""
 _NEAR = 2  # bins
-_SURE_ALONE, _SURE, _LIKELY = 4.5, 4.0, 2.0  # standard deviations of the noise
+_SURE_ALONE, _SURE, _LIKELY, _EACH_GAP = 4.5, 4.0, 2.0, 0.4  # standard deviations of the noise
 
 
 def with_wider_bounds(
@@ -56,18 +56,18 @@ def _widened(outcome: Outcome, counts: Floats, variance: float, possible: Bounds
 
 
 def _bins_to_hold(counts: Floats, variance: float) -> int:
-    """Up to the furthest bin that likely has patients, and surely has many together with its neighbours.
+    """Up to the furthest bin that likely has patients, if the likely bins up to there surely have many.
 
+    Each empty bin before it calls for more evidence, since a false alarm there costs twice the width again.
     Intervals allow for a few who are cut near the bound, but not for far ones, so those need only be sure.
-    A bin that may be empty ends the neighbours, or noise beyond it would borrow a near bin's real patients.
     """
-    least = least_sure(_NEIGHBOURS * variance, _SURE)
+    deviation, least = math.sqrt(variance), least_sure(_NEIGHBOURS * variance, _SURE)
     sure = np.maximum(_SURE_ALONE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
-    is_likely = counts > _LIKELY * math.sqrt(variance)
-    for last in np.flatnonzero(is_likely)[::-1].tolist():
-        together = np.add.accumulate(counts[last::-1][:_NEIGHBOURS])
-        is_unbroken = np.logical_and.accumulate(is_likely[last::-1][:_NEIGHBOURS])
-        far = together[: max(last + 1 - _NEAR, 0)]
-        if min(together[-1], together[is_unbroken][-1]) >= least or (far >= sure[: len(far)]).any():
+    likely = np.flatnonzero(counts > _LIKELY * deviation)
+    gaps, tails = np.diff(likely, prepend=-1) - 1, np.add.accumulate(counts[likely])
+    for last, gap, tail in zip(likely[::-1].tolist(), gaps[::-1], tails[::-1], strict=True):
+        far = np.add.accumulate(counts[_NEAR : last + 1][::-1][:_NEIGHBOURS])
+        ends_a_tail = tail >= least and counts[last] > (_LIKELY + _EACH_GAP * gap) * deviation
+        if ends_a_tail or (far >= sure[: len(far)]).any():
             return int(last) + 1
     return 0

@@ -6,6 +6,7 @@ import pytest
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.messages.request import header_of
 from fedeffect.planning.cohort import outcome_bounds
+from fedeffect.planning.wider_bounds import _bins_to_hold
 from fedeffect.study.model import StudyError
 from tests.estimation.pipeline.wards import BINARY, EXACT, covers, joined, run, study, ward, wards
 
@@ -90,6 +91,19 @@ def test_fifteen_far_costs_mostly_count_in_full():
         return covers(found, days[treated].mean() - days[~treated].mean())
 
     assert sum(map(is_covered, range(40))) >= 24
+
+
+@pytest.mark.parametrize(
+    ("tail", "least_held"), [((20, 3, 8), 0.75), ((25, 0, 0, 9), 0.75), ((30, 15, 8), 0.85), ((30,), 0.99)]
+)
+def test_a_tail_is_held_across_a_gap_and_seldom_further(tail, least_held):
+    counts = np.pad(tail, (0, 8 - len(tail))) + np.random.default_rng(0).normal(0, 2.5, (2000, 8))
+    held = np.array([_bins_to_hold(each, 2.5**2) for each in counts])
+    assert np.mean(held >= len(tail)) > least_held and np.mean(held > len(tail)) < 0.05
+
+
+def test_noise_in_an_empty_bin_does_not_make_a_few_patients_a_tail():
+    assert _bins_to_hold(np.array([10.6, 4.2, 6.6, 0, 0, 0, 0, 0]), 2.5**2) == 0
 
 
 def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():
