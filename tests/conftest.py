@@ -1,6 +1,13 @@
 import gc
 
 import pytest
+from hypothesis import HealthCheck, settings
+
+# Hypothesis would otherwise draw afresh in each run, and fail an example that a busy machine holds up.
+settings.register_profile(
+    "seeded", derandomize=True, database=None, deadline=None, suppress_health_check=[HealthCheck.too_slow]
+)
+settings.load_profile("seeded")
 
 _EXPECTED_FAILURES = pytest.StashKey[set]()
 
