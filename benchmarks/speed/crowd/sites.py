@@ -38,6 +38,7 @@ from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.table import Table
 from fedeffect.wire import api, routes, site_api
 from fedeffect.wire.committee import Committee, Parcel
+from fedeffect.wire.decisions import Exchange
 from fedeffect.wire.dial import Dialler, Rejected
 from fedeffect.wire.stream import ANSWERS_AT_ONCE
 
@@ -98,13 +99,15 @@ class _Site:
 
     async def run(self) -> None:
         await self._dialler.call(routes.REGISTER, replace(self._table.registration, table=self._name))
-        cursor = ""
+        cursor, fork = "", None
         async with asyncio.TaskGroup() as group:
             while self._habit != "down":
                 poll = site_api.Poll(cursor=cursor, activity=self._told(), protocol=api.PROTOCOL)
                 told = await self._dialler.poll(poll)
                 work = decode(told.body, type=site_api.Work)
-                cursor = work.cursor
+                if work.may_be_old and fork not in (None, work.fork):  # every coordinator has restarted
+                    await self._dialler.call(routes.DECISIONS, Exchange(has_run_on=True))
+                cursor, fork = work.cursor, work.fork
                 tasks = {(task.study, task.round): task for task in work.tasks}
                 for key in [key for key in self._jobs if self._is_over(key, key in tasks, told.asked_at)]:
                     self._jobs.pop(key).cancel()
