@@ -60,8 +60,11 @@ class Message:
         return b"".join([TAG, len(header).to_bytes(4, "little"), header, *bodies])
 
     @classmethod
-    def decode(cls, data: bytes) -> "Message":
-        """The arrays are read-only views of `data`. Only the bytes that `encode` gives are accepted."""
+    def decode(cls, data: bytes, *, is_trusted: bool = False) -> "Message":
+        """The arrays are read-only views of `data`. Only the bytes that `encode` gives are accepted.
+
+        Checking that takes longer than the rest, and is spared for bytes that are known to have passed it.
+        """
         if data[: len(TAG)] != TAG:
             raise MalformedMessage("this is not a fedeffect message of format 1")
         at = _HEADER_START + int.from_bytes(data[len(TAG) : _HEADER_START], "little")
@@ -73,7 +76,7 @@ class Message:
                 arrays[name] = array = np.frombuffer(data, dtype, math.prod(shape), at).reshape(shape)
                 at += array.nbytes
             message = cls(dict(meta), arrays)
-            canonical = at == len(data) and message._header() == written
+            canonical = at == len(data) and (is_trusted or message._header() == written)
         except (ValueError, OverflowError, RecursionError, msgspec.DecodeError) as error:
             raise MalformedMessage("the message is damaged or cut short") from error
         if not canonical:

@@ -233,7 +233,7 @@ def _opening(path: Path | None) -> Message | None:
 
 
 def _read(path: Path | Extent) -> Message:
-    return Message.decode(_checked(path))
+    return Message.decode(_checked(path), is_trusted=True)
 
 
 def _checked(place: Path | Extent) -> bytes:

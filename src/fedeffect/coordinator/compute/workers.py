@@ -186,7 +186,7 @@ class Workers:
     async def _request(self, digest: str) -> Message:
         async def read() -> tuple[Message, int]:
             content = await self._ledger.read_file(digest)
-            return Message.decode(content), len(content)
+            return Message.decode(content, is_trusted=True), len(content)
 
         return (await self._requests.get(digest, read))[0]
 
