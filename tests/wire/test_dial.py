@@ -209,6 +209,22 @@ async def test_reads_that_are_all_hedged_in_a_busy_spell_keep_their_connections(
     assert len(connections) > 1 and not any(each.is_closing() for each in connections)
 
 
+async def test_calls_that_are_all_slow_stop_being_sent_twice(dial, monkeypatch):
+    monkeypatch.setattr("fedeffect.wire.dial.SECOND_OPINION_S", (0.03, 0.03))
+    calls = []
+
+    async def busy(request):
+        if request.path != routes.PING.path:
+            calls.append(request.path)
+            await asyncio.sleep(0.3)
+        return await sound(request)
+
+    dialler = await dial(busy, busy)
+    for _ in range(12):
+        await dialler.fetch(routes.SITES)
+    assert 12 < len(calls) < 22
+
+
 async def test_a_refusal_is_final(dial):
     dialler = await dial(says_no, says_no)
     with pytest.raises(Rejected, match="no such study") as refusal:

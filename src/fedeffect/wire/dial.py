@@ -53,9 +53,9 @@ SLOW_FAILURE_S = 1.0  # an attempt that fails after longer than this was worked 
 RETRY_AFTER_S = 0.1
 SECOND_OPINION_S = (0.12, 1.0)
 """A person's call that has no answer yet is hedged: it also goes to one other coordinator. That happens after
-the first of these times plus twice the usual latency, and after the second at the latest. It is sooner than a
-ping could tell, and a coordinator with a slow disk still answers pings (journal/reads-and-stalls.md). Sites'
-calls are not hedged: a thousand of them, doubled, would turn a busy spell into an overload."""
+the first of these times plus twice the usual latency, or after the second. It is sooner than a ping could
+tell, and a coordinator with a slow disk still answers pings (journal/reads-and-stalls.md). But doubling most
+calls would turn a busy spell into an overload. So none is hedged before twice the usual, and no site's is."""
 SITE_FIRST_BEAT_S = 3.5
 """A site's ping interval until a coordinator gives one. It is long, since a thousand sites may be starting
 together (journal/coordinator-routing.md)."""
@@ -104,7 +104,7 @@ class Dialler:
         self._marking: asyncio.Task[None] | None = None
         self._patience_s = patience_s
         self._preferred, self._left_at = 0, dict[Endpoint, float]()
-        self._usual_s = defaultdict[str, float](lambda: SECOND_OPINION_S[1])  # for each HTTP method
+        self._usual_s = defaultdict[str, float](lambda: SECOND_OPINION_S[1] / 2)  # for each HTTP method
         self._homing: asyncio.Task[None] | None = None
         self._watching: asyncio.Task[None] | None = None
         self._lingering: set[_Race[Any]] = set()
@@ -244,8 +244,8 @@ class Dialler:
         began, is_arriving, usual_s = clock(), False, self._usual_s[route.method]
 
         def due_at() -> float:
-            is_early = not (wait_s or is_arriving)
-            return began + (min(soonest_s + 2 * usual_s, latest_s) if is_early else wait_s + latest_s)
+            due_s = wait_s + latest_s if wait_s or is_arriving else min(soonest_s + 2 * usual_s, latest_s)
+            return began + max(due_s, 2 * usual_s)
 
         async def read(response: aiohttp.ClientResponse) -> bytes:
             nonlocal is_arriving

@@ -62,6 +62,13 @@ async def test_a_long_job_is_not_taken_for_a_hang(monkeypatch):
         assert await pool.run(sum, range(50_000_001)) == 25_000_000 * 50_000_001
 
 
+async def test_a_topics_jobs_go_to_one_worker_and_others_to_the_rest():
+    with closing(pools.ProcessPool(2)) as pool:
+        pids = await asyncio.gather(*(pool.run(os.getpid, topic=topic) for topic in "ab"))
+        assert [await pool.run(os.getpid, topic=topic) for topic in "bbaa"] == [pids[1]] * 2 + [pids[0]] * 2
+        assert await pool.run(os.getpid, topic="c") == pids[1] != pids[0]
+
+
 def alone(pool):
     return workers.Workers(SimpleNamespace(status=lambda: SimpleNamespace(replicas="a")), pool)
 
