@@ -221,7 +221,9 @@ ON_HOSTS: dict[str, Fault] = ON_LOOPBACK | {
     "cut-some-links": cut_some_links,
     "packet-loss": packet_loss,
     "slow-disk": slow_disk,
+    "slow-disk-all": slow_disk,
     "full-disk": full_disk,
+    "full-disk-all": full_disk,
     "clock-jump": clock_jump,
 }
 TOO_MUCH = "old-disk-all"
