@@ -70,6 +70,8 @@ class CoordinatorMeter:
         self._counted_at = time.time()
 
     def read(self) -> Reading:
+        if self._node.status() == psutil.STATUS_ZOMBIE:
+            raise SystemExit("The coordinator has ended.")
         totals = {"core-seconds": self._core_seconds(), "MB": self._megabytes(), "TCP events": _tcp_events()}
         reading = Reading(time.time(), totals, self._node.memory_info().rss >> 20)
         with suppress(psutil.NoSuchProcess):
