@@ -3,12 +3,16 @@
 Analysts name their own columns, so two columns count as one if their concept sets have a concept in common.
 """
 
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache, lru_cache
 from typing import Any
 
 import numpy as np
+from cachetools import LRUCache, cached
+from msgspec import json
+from xxhash import xxh3_128_digest
 
 from fedeffect.data.omop.manifest import Unusable
 from fedeffect.data.omop.stored import StoredCohort
@@ -25,6 +29,12 @@ _Mark = tuple[str, _Concepts]  # what a column says, and of which concepts
 
 _shared: Callable[[Any], Any] = lru_cache(16_384)(lambda value: value)
 """Cohorts that name one set keep one copy of it, and of its columns' names and marks."""
+
+
+@cached(LRUCache(1024), key=lambda question: xxh3_128_digest(json.encode(question)), lock=threading.Lock())
+def _accounted_sets(question: Question) -> tuple[tuple[str | None, int], ...]:
+    """Cached, since each check reads those of every recent study."""
+    return tuple(map(_shared, accounted_sets(question)))
 
 
 class _Meanings:
@@ -77,6 +87,7 @@ class PastCohorts:
 
     def __init__(self, cohort: StoredCohort, find: Callable[[Design], StoredCohort]) -> None:
         self._cohort, self._find = cohort, find
+        self._found: dict[bytes, StoredCohort | None] = {}
         self.version = cohort.version
 
     def column(self, name: str) -> Column:
@@ -129,16 +140,20 @@ class PastCohorts:
         if (cohort := self._cohort_of(question)) is None:
             return {}
         hashes, concepts = cohort.provenance.set_hashes, _meanings_of(cohort).concepts
-        sets = ((name, size) for name, size in accounted_sets(question) if name and name in concepts)
+        sets = ((name, size) for name, size in _accounted_sets(question) if name and name in concepts)
         return {(hashes[name], size): (concepts[name], ACCOUNT_COST / size) for name, size in sets}
 
     def _cohort_of(self, question: Question) -> StoredCohort | None:
         """None if it is gone, and can no longer be compiled."""
-        design = design_of(question)
-        try:
-            return self._cohort if design == self._cohort.manifest.design else self._find(design)
-        except Unusable:
-            return None
+        if (key := json.encode(question)) not in self._found:
+            design = design_of(question)
+            try:
+                self._found[key] = (
+                    self._cohort if design == self._cohort.manifest.design else self._find(design)
+                )
+            except Unusable:
+                self._found[key] = None
+        return self._found[key]
 
 
 def _whole(table: str | None) -> _Concepts:
