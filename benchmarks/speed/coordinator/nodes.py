@@ -74,7 +74,7 @@ async def _site(home: Home, habits: Habits) -> None:
             activity = tuple(
                 site_api.Activity(study=s, round=r, state=state) for (s, r), state in in_hand.items()
             )
-            poll = site_api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL)
+            poll = site_api.Poll(cursor=cursor, activity=activity, protocol=api.PROTOCOL, node=site)
             told = await dialler.poll(poll)
             work = msgspec.json.decode(told.body, type=site_api.Work)
             cursor = work.cursor

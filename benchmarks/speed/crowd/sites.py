@@ -102,7 +102,9 @@ class _Site:
         cursor, fork = "", None
         async with asyncio.TaskGroup() as group:
             while self._habit != "down":
-                poll = site_api.Poll(cursor=cursor, activity=self._told(), protocol=api.PROTOCOL)
+                poll = site_api.Poll(
+                    cursor=cursor, activity=self._told(), protocol=api.PROTOCOL, node=self._name
+                )
                 told = await self._dialler.poll(poll)
                 work = decode(told.body, type=site_api.Work)
                 if work.may_be_old and fork not in (None, work.fork):  # every coordinator has restarted

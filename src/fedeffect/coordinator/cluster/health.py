@@ -12,9 +12,10 @@ from fedeffect.coordinator.waiting import now
 from fedeffect.identity.pki import BACKDATE
 from fedeffect.ledger import Ledger
 
-SLOW_WRITE_S, SLOWER_DISK = 0.1, 5
-"""A disk is slow if a write takes this long, and this many times as long as on another coordinator. Both are
-judgements; journal/coordinator-scale.md measures the rule's gain."""
+SLOW_WRITE_S, SLOW_FOR_S, SLOWER_DISK = 0.1, 1.5, 5
+"""A disk is slow once its writes have taken this long for this long, and so many times as long as the median
+coordinator's. A busy loop also stretches a write, but only in bursts, and at every coordinator that has work.
+These are judgements: journal/coordinator-scale.md."""
 NARROW_S, NARROWER = 2.0, 4
 """The least delay on a link for which its coordinator is tried last, and the multiple of the median link's
 for which it also drives last. Both are judgements."""
@@ -52,6 +53,7 @@ class HealthMonitor:
         self._ledger, self._calendar, self._name = ledger, calendar, ledger.status().name
         self._reports: dict[str, tuple[float, HealthReport]] = {}
         self._failures: dict[str, str] = {}
+        self._slow_since: dict[str, float] = {}
         self.warning: str | None = None
         """What needs an operator, though this coordinator still works. It follows the coordinator's name."""
 
@@ -100,6 +102,10 @@ class HealthMonitor:
     def hear(self, name: str, report: HealthReport) -> None:
         self._reports[name] = now(), report
         self._failures.pop(name, None)
+        if report.write_s > SLOW_WRITE_S:
+            self._slow_since.setdefault(name, now())
+        else:
+            self._slow_since.pop(name, None)
 
     def miss(self, name: str, cause: str) -> None:
         self._failures[name] = cause
@@ -136,10 +142,9 @@ class HealthMonitor:
         sound = {name: report for name, report in reports.items() if not report.is_faulty}
         if not sound:
             return set()
-        narrowest = self.narrowest()  # with no sites, its disk is no measure for the others'
-        writes_s = [report.write_s for name, report in sound.items() if name != narrowest]
-        limit_s = max(SLOW_WRITE_S, SLOWER_DISK * min(writes_s, default=math.inf))
-        return reports.keys() - {name for name, report in sound.items() if report.write_s <= limit_s}
+        lasting = (name for name in sound if now() - self._slow_since.get(name, math.inf) >= SLOW_FOR_S)
+        limit_s = SLOWER_DISK * median_low(report.write_s for report in sound.values())
+        return (reports.keys() - sound.keys()) | {name for name in lasting if sound[name].write_s > limit_s}
 
     def narrowest(self) -> str | None:
         """The one whose link has lately been slowest. Sites that have never used it cannot know."""

@@ -35,6 +35,7 @@ ABANDONED_S = 60.0
 MOVING_BEATS, MOVING_S = 4, 2.0
 """So many beats and seconds are about twice what a site needs to leave a home that it cannot get through to:
 see `wire/homing.py`."""
+SURVEY_S = 0.1  # the least time between two looks at every stream
 SETTLING_S = 30.0
 """A machine that has taken the lease registers before it polls. Without this time for that, two machines on a
 slow link would take the lease from each other for ever (journal/decision-log.md)."""
@@ -140,6 +141,7 @@ class Presence:
         be unseen."""
         self.own_lag_s: Callable[[], float] = lambda: 0.0
         self.streams = Streams()
+        self._surveyed: tuple[float, float, list[Stream]] = -math.inf, 0.0, []
         self._started = self._first_served = now
         self._deaf = (now, now)
 
@@ -217,7 +219,10 @@ class Presence:
             del self._calls[call]
 
     def account(self, now: float) -> Account:
-        delay_s, silent = self.streams.survey(now, MOVING_BEATS * self.beat_s + MOVING_S)
+        if now >= self._surveyed[0] + SURVEY_S:
+            delay_s, silent = self.streams.survey(now, MOVING_BEATS * self.beat_s + MOVING_S)
+            self._surveyed = now, delay_s, silent
+        _, delay_s, silent = self._surveyed
         lag_s = max(self.own_lag_s(), delay_s)
         missing = (each.site for each in silent if self._was_last_heard_on(each))
         kept = {site: None for site, since in self._calls.values() if PROMPT_S < now - since < ABANDONED_S}
