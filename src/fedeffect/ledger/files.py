@@ -39,7 +39,7 @@ THREADS, PAGE = 8, 32
 RESERVE_BYTES, ROOM_HOLDS_S = 8 << 20, 0.02
 """New files are refused with less free space than this. A passed check is cached for this long."""
 WRITE_BYTES = 1 << 20
-SMALL_BYTES, FRESH_BYTES = 256 << 10, 24 << 20
+SMALL_BYTES, FRESH_BYTES = 256 << 10, 8 << 20
 """A small upload stays in memory for a while, since the other replicas are about to ask for it."""
 
 

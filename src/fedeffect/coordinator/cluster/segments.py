@@ -194,9 +194,9 @@ class Segments:
         if await self._ledger.fetch_files(_files(segment.entries), segment.holder):
             raise Unavailable("a summary has been lost")
         held = [self._store.take(entry) for entry in segment.entries]
+        if segment.entries[-1].slice and self._gossip.rank(round.study) == 0:
+            self._mesh.tasks.spawn(self._read_ahead(round, held))
         if segment.is_final:
-            if segment.entries[-1].slice and self._gossip.rank(round.study) == 0:
-                self._mesh.tasks.spawn(self._read_ahead(round, held))
             if lost := await self._ledger.copy_files(_files(held), segment.holder):
                 self._store.lose(round, lost)
                 raise Unavailable("a summary has been lost")
@@ -205,12 +205,13 @@ class Segments:
 
     async def _read_ahead(self, key: RoundKey, entries: Sequence[AnswerEntry]) -> None:
         """Only where answers crowd into packs. Any error is met again when the round closes."""
-        if (active := self._ledger_cache.active.get(key.study)) and active.key == key and active.stage.round:
+        active = self._ledger_cache.active.get(key.study)
+        if active and active.key == key and (round := active.stage.round) and round.counts_cohorts:
             for_analyst.set(active.submitted.owner)
             located.set(slices_of(entries))
             with suppress(ComputeError, StudyError):
                 summaries = {entry.site: entry.summary for entry in entries if entry.summary}
-                await self._compute.read_ahead(active.stage.round, summaries)
+                await self._compute.read_ahead(round, summaries)
 
 
 def _is_wanted(arrival: _Arrival) -> bool:

@@ -96,7 +96,7 @@ class Compute(Protocol):
         """Raises `StudyError` if no estimator can answer the question, or the sites' codings conflict."""
 
     async def read_ahead(self, round: Round, summaries: Summaries) -> None:
-        """Makes a start on these answers to Score, so that less is left for when it closes."""
+        """Makes a start on these answers to Profile or Score, so that less is left for when it closes."""
 
     async def sealed_sites(self, round: Round, summaries: Summaries) -> Sequence[SealedSites]:
         """For each of the round's sections."""

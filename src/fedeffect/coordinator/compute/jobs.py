@@ -35,6 +35,7 @@ from fedeffect.disclosure.sealing.batches import raised_by_budgets
 from fedeffect.disclosure.sealing.merging import counting
 from fedeffect.disclosure.sealing.totals import impossible_in, totals_of
 from fedeffect.exact.message import Message, sha256
+from fedeffect.messages.cohort.profile_summary import read_profile
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import ImpossibleTotal, NonContributor, NotEstimable
 from fedeffect.messages.request import header_of, question_of
@@ -129,10 +130,14 @@ def first(
 
 
 def read_ahead(request: Path, summaries: Paths) -> None:
-    """Does the work on some answers to Score that needs none of the others."""
+    """Does the work on some answers to Profile or Score that needs none of the others."""
     answers = _Summaries(request, summaries)
-    for site, summary in answers.items() if header_of(answers.request).totals else ():
-        own_sums(PooledScore.read(answers.request), site, summary)
+    header = header_of(answers.request)
+    for site, summary in answers.items():
+        if header.step == "profile":
+            read_profile(summary)
+        elif header.totals:
+            own_sums(PooledScore.read(answers.request), site, summary)
 
 
 def sealed_sites(request: Path, summaries: Paths) -> list[SealedSites]:

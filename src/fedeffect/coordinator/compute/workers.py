@@ -42,9 +42,9 @@ from fedeffect.support.threads import Threads
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-REQUEST_CACHE_BYTES, MOST_REQUESTS = 16 << 20, 32
+REQUEST_CACHE_BYTES, MOST_REQUESTS = 16 << 20, 24
 """With its layouts, a small request holds many times its bytes."""
-PLAN_CACHE_BYTES = 16 << 20
+PLAN_CACHE_BYTES = 8 << 20
 ESTIMATE_CACHE_BYTES = 8 << 20
 SIZES_CACHED = 10_000
 DEATHS_IN_A_ROW, DEATHS_REMEMBERED_S = 5, 3600.0

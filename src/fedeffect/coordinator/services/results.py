@@ -24,7 +24,7 @@ from fedeffect.study.terms import terms_of
 from fedeffect.wire.abridged import abridged
 
 # The caches' sizes are judgements, between memory and reads of the disk.
-FILE_CACHE_BYTES = 48 << 20
+FILE_CACHE_BYTES = 24 << 20
 DATE_CACHE_BYTES = 4 << 20
 RECENT_STUDIES = 256
 

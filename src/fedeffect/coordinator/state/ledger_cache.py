@@ -31,7 +31,7 @@ from fedeffect.wire.api import PROTOCOL
 log = logging.getLogger(__name__)
 
 PAGE = 200
-CACHED_PARTICIPANTS = 100_000
+CACHED_PARTICIPANTS = 32_000  # each takes 700 bytes
 RETRY_S = 0.2
 LOAD_WAIT_S = 3.0
 FIRST, LAST = (-1, ""), (1 << 63, "")

@@ -23,6 +23,7 @@ from fedeffect.messages.layout import MASKED
 from fedeffect.messages.protocol import BadSummary
 from fedeffect.messages.request import Header, Room
 from fedeffect.study.outcomes import continuous_outcomes
+from fedeffect.support.caching import once_for_each
 
 Levels = list[tuple[Count, Level, Count]]
 
@@ -100,6 +101,7 @@ def check(summary: Message) -> None:
     layout.require(all(entry[0] < columns for entry in _unpack(summary)), "a level belongs to no column")
 
 
+@once_for_each
 def read_profile(summary: Message) -> Profile:
     arrays = summary.arrays
     patients, columns, quantiles = int(arrays["sampled"][0]), [], iter(arrays["quantiles"].tolist())
