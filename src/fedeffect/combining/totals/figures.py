@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from typing import TypeVar
 
 import numpy as np
@@ -10,6 +10,7 @@ import numpy as np
 from fedeffect.combining.totals.batches import Noisy, added
 from fedeffect.combining.totals.borrowed_course import PARTS, with_borrowed_course
 from fedeffect.combining.totals.hazards import Course, shared_competing, with_counted_competing
+from fedeffect.combining.totals.positivity import barred_tails
 from fedeffect.combining.totals.ratios import Clusters, Expectations, TwoArms, two_arms, with_effects
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score import sealed
@@ -47,6 +48,13 @@ class Pooled:
         """In each arm."""
         counted = self.part("rows 0.0")
         return np.maximum(floats(self.plan.populations[0].rows) if counted is None else counted.values, 1.0)
+
+    @cached_property
+    def barred(self) -> Callable[[float], Floats]:
+        """`barred_tails`, for a design effect."""
+        tails = self.part("tails")
+        assert tails is not None
+        return cache(partial(barred_tails, tails, sealed.tail_chances(self.plan), float(total(self.rows))))
 
     @cached_property
     def means(self) -> Callable[[Measure], TwoArms | None]:

@@ -11,7 +11,7 @@ from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import UNSHARED, Pooled
 from fedeffect.combining.totals.hazards import Course
-from fedeffect.combining.totals.positivity import EMPTY, MOST_WITHOUT_CHOICE, barred_tails, emptiness
+from fedeffect.combining.totals.positivity import EMPTY, MOST_WITHOUT_CHOICE, emptiness
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
 from fedeffect.combining.totals.unlearned import weighting_move
@@ -184,14 +184,9 @@ class Reading:
         tails = self.totals.part("tails")
         return np.zeros(2) if tails is None else self._barred_rows(tails.values[sealed.UNLIKELY, :-1])
 
-    @cached_property
+    @property
     def _barred(self) -> Floats:
-        tails = self.totals.part("tails")
-        assert tails is not None
-        design_effect = max((effect for _, effect in self.encoding.design_effects), default=1)
-        return barred_tails(
-            tails, sealed.tail_chances(self.totals.plan), float(total(self.rows)), design_effect
-        )
+        return self.totals.barred(max((effect for _, effect in self.encoding.design_effects), default=1))
 
     def _barred_rows(self, in_tails: Floats) -> Floats:
         return floats((self._barred * in_tails).max(axis=0).clip(0.0))
