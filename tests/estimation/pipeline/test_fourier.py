@@ -106,11 +106,15 @@ def quick_sinusoid(draw):
     return done, values, low, estimate, high
 
 
-def test_a_results_curve_along_a_modifier_agrees_with_predict():
+@pytest.fixture(scope="module")
+def sinusoids():
+    return [quick_sinusoid(draw) for draw in range(6)]
+
+
+def test_a_results_curve_along_a_modifier_agrees_with_predict(sinusoids):
     others = norm.ppf(np.arange(0.5, 100) / 100)
     gaps = []
-    for draw in range(6):
-        done, values, _, estimate, _ = quick_sinusoid(draw)
+    for done, values, _, estimate, _ in sinusoids:
         profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
         found = np.array([each.estimate for each in done.predict(profiles)])
         a = profiles.read("a", 0, profiles.rows)
@@ -118,14 +122,13 @@ def test_a_results_curve_along_a_modifier_agrees_with_predict():
     assert np.sqrt(np.mean(np.square(gaps), axis=0)).max() < 0.045
 
 
-def test_it_agrees_more_closely_over_the_patients_own_other_modifier():
+def test_it_agrees_more_closely_over_the_patients_own_other_modifier(sinusoids):
     """A curve averages over the patients' own `b`, whose mean near a point is up to 0.036 by chance."""
     others = norm.ppf(np.arange(0.5, 100) / 100)
     sites = tables(ripple).values()
     own_a, own_b = (np.concatenate([each.read(name, 0, each.rows) for each in sites]) for name in "ab")
     gaps = []
-    for draw in range(6):
-        done, values, _, estimate, _ = quick_sinusoid(draw)
+    for done, values, _, estimate, _ in sinusoids:
         b = np.concatenate([others + own_b[np.abs(own_a - value) < 0.04].mean() for value in values])
         profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": b})
         found = np.array([each.estimate for each in done.predict(profiles)])
@@ -134,7 +137,7 @@ def test_it_agrees_more_closely_over_the_patients_own_other_modifier():
     assert np.sqrt(np.mean(np.square(gaps), axis=0)).max() < 0.04
 
 
-def test_a_results_curve_along_a_modifier_follows_a_quick_sinusoid():
-    _, values, low, estimate, high = quick_sinusoid(0)
+def test_a_results_curve_along_a_modifier_follows_a_quick_sinusoid(sinusoids):
+    _, values, low, estimate, high = sinusoids[0]
     assert estimate == pytest.approx(np.sin(4 * np.array(values)), abs=0.12)
     assert np.mean((low < np.sin(4 * np.array(values))) & (np.sin(4 * np.array(values)) < high)) > 0.8
