@@ -146,6 +146,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [coordinator-scale](coordinator-scale.md) | What does a coordinator cost at 1,000 sites? |
 | [streams](streams.md) | How does a site hear of its work, and what still limits 1,000 sites? |
 | [segments](segments.md) | How does an answer reach the driver without claims or loose files? |
+| [closing-rounds](closing-rounds.md) | What is left to do after the last answer, and what held back a long queue? |
 | [coordinator-speed](coordinator-speed.md) | What slows reads, failover, starting and 1,000 sites? |
 | [reads-and-stalls](reads-and-stalls.md) | Where does a read's time go, and why did writes stall at a pause? |
 | [own-slowness](own-slowness.md) | Why did busy coordinators lose healthy sites? |
