@@ -5,6 +5,7 @@ majority, forks a new timeline: those disks may have been put back to any past.
 """
 
 import math
+from functools import lru_cache
 from typing import NamedTuple
 
 Timeline = tuple[str, ...]
@@ -35,6 +36,7 @@ def name_of(nonce: str) -> str:
     return nonce[:12]
 
 
+@lru_cache(maxsize=4)
 def era_of(timeline: Timeline) -> str:
     """The name of the last fork that began from a backup."""
     restores = [fork.name for fork in map(Fork.parse, timeline[1:]) if fork.restored]
@@ -47,6 +49,7 @@ def loss_prefixes(era: str) -> tuple[str, str]:
     return f"marks/{era}/lost/", f"marks/{era}/found/"
 
 
+@lru_cache(maxsize=4)
 def last_fork(timeline: Timeline) -> str:
     return Fork.parse(timeline[-1]).name if timeline[1:] else FIRST_ERA
 
