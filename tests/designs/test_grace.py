@@ -204,13 +204,15 @@ def test_a_patient_moves_the_sums_as_one_however_many_her_days_and_arms(tmp_path
 
 def test_the_hazard_ratio_does_not_depend_on_who_is_lost(tmp_path):
     """The strategies barely differ in the first days, which a Cox model of those who remain would favour."""
-    found = []
-    for loss in (1e-4, 0.05):
-        care = grace.Care(sizes=(12_000,), ratio=0.3, daily_loss=loss)
-        world = grace.world(WORLDS["grace"], care)._replace(study=grace.study(care) | {"subgroups": {}})
-        estimate, _ = estimated(world, 0, tmp_path / str(loss))
-        found.append(math.log(estimate.estimands.hazard_ratio.estimate))
-    assert found[1] == pytest.approx(found[0], abs=0.15)
+    care = grace.Care(sizes=(20_000,), ratio=0.15, daily_loss=0.05)
+    sites, rows = drawn(world := grace.world(WORLDS["grace"], care), 0, tmp_path)
+    estimate = run_study(parse_study(world.study), sites, limits=Limits(mu=math.inf)).estimate
+    weights, _ = grace.cloned(rows, care)
+    (whole, _), (of_those_left, _) = (
+        grace.hazard_ratio(rows, weights, care._replace(daily_loss=loss)) for loss in (care.daily_loss, 0)
+    )
+    found = math.log(estimate.estimands.hazard_ratio.estimate)
+    assert abs(found - whole) < (of_those_left - whole) / 3
 
 
 def test_the_interval_allows_for_each_order_of_a_days_starts_and_events(tmp_path):

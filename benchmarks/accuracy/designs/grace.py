@@ -166,7 +166,7 @@ def difference(rows, weights, scores, event, among=True):
     return treated - control, np.linalg.norm(influences - scores @ np.linalg.lstsq(scores, influences)[0])
 
 
-def _hazard_ratio(rows, weights, care):
+def hazard_ratio(rows, weights, care):
     """Each day's risk set stands for those who were lost too, as the truth's does."""
     times = np.minimum(np.minimum(rows.event, rows.death), rows.lost).to_numpy().clip(max=HORIZON)
     arms, who = np.nonzero(weights[:, -1])
@@ -185,7 +185,7 @@ def risks(rows, care=CARE["grace"]):
         "effect": (gaps["clot"], *difference(rows, weights, scores, rows.event)),
         "estimands.hazard_ratio": (
             reference.true_log_hazard_ratio(*truth["clot"], ended=truth["either"]),
-            *_hazard_ratio(rows, weights, care),
+            *hazard_ratio(rows, weights, care),
         ),
         "secondary_outcomes.death.effect": (gaps["death"], *difference(rows, weights, scores, rows.death)),
         "subgroups.old": (gaps["old"], *difference(rows, weights, scores, rows.event, old)),
