@@ -87,6 +87,18 @@ def test_each_patient_chooses_and_is_cloned_as_the_rules_say(tmp_path):
     assert table.measurements() == {CREATININE: len(people)}
 
 
+def test_an_outcome_on_day_0_is_not_in_the_history(tmp_path):
+    """Only those who started that day have a choice then, so it would seem to decide the treatment."""
+    database = cdm.Database().patient(2, (cdm.ADMISSION, 0, 3), (cdm.GUT_BLEED, 0))
+    database.patient(1, (cdm.ADMISSION, 0, 3), (cdm.TARGET, 0, 0), (cdm.GUT_BLEED, 0), (cdm.NAIL, 0))
+    table = cdm.compiled(database, tmp_path, STUDY)
+    choices = rows_of(parse_study(STUDY)).view(table, "learn")
+    for concept, expected in (cdm.NAIL, True), (cdm.BLEED, False):
+        cells = Cells(40, (concept_hashes(np.array([concept])) >> np.uint64(24)).astype(np.int64))
+        assert choices.history.flags(np.arange(choices.rows), cells).lengths.any() == expected
+        assert table.history.flags(np.arange(table.rows), cells).lengths.any() == expected
+
+
 def test_the_entry_event_is_no_outcome_of_day_0(tmp_path):
     database = cdm.Database().patient(1, (cdm.ULCER, 0)).patient(2, (cdm.ULCER, 0), (cdm.BLEED, 0))
     database.patient(3, (cdm.ULCER, 0), (cdm.ULCER, 4), (cdm.TARGET, 1, 1))

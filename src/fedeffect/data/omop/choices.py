@@ -5,6 +5,7 @@ It leaves the table `choices (row, choice, day)`, in which `choice` numbers them
 
 import numpy as np
 
+from fedeffect.data.omop.arrays import Whole
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.patients import Dense
@@ -20,6 +21,20 @@ def find_choices(engine: Engine, design: Design, keys: Keys, dense: Dense) -> in
     rows, days = _choices(engine, design, dense).days(keys, design.grace) if design.grace else ((), ())
     engine.put("choices", {"row": rows, "choice": len(keys) + np.arange(len(rows)), "day": days})
     return len(rows)
+
+
+def first_day_outcomes(engine: Engine, design: Design) -> tuple[Whole, Whole]:
+    """The rows and the choices of those whose main outcome came on day 0, and those records' concepts."""
+    if not design.grace or design.measures:
+        return np.zeros(0, np.int64), np.zeros(0, np.int64)
+    rows, concepts = engine.arrays(
+        f"""WITH named AS ({NAMED})
+        SELECT unnest([row, coalesce(choice, row)]) AS place, concept FROM (
+            FROM ({outcome_records(design, "named")})
+            WHERE {in_sets(design, design.outcomes[:1])} AND day = 0 AND concept NOTNULL
+        ) LEFT JOIN choices USING (row)"""
+    ).values()
+    return rows, np.unique(concepts)
 
 
 def _choices(engine: Engine, design: Design, dense: Dense) -> Choices:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Histories
 from fedeffect.data.omop.arrays import Places, Whole, run_starts
+from fedeffect.data.omop.choices import first_day_outcomes
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
 from fedeffect.data.omop.history import WINDOW_BITS, Entries
@@ -46,6 +47,8 @@ def read_covariates(
     ).values()
     [barred], [arms] = (engine.arrays(f"SELECT concept FROM {name}").values() for name in ("barred", "arms"))
     histories, unmapped = Histories(engine, tables.store, rows), {}
+    struck, outcomes = first_day_outcomes(engine, design)
+    is_struck = np.isin(row, struck)
 
     def read(domain: Domain, spans: dict[int, tuple[int, int]]) -> Iterator[Any]:
         table, first, last = cdm.EVENTS[domain], min(map(min, spans.values())), max(map(max, spans.values()))
@@ -58,6 +61,10 @@ def read_covariates(
         days = day0 + np.maximum(observed_from, first), day0 + known
 
         def count(picks: Picks) -> tuple[Whole, Whole, Entries, Any]:
+            if len(struck):  # such a record is no covariate, and only those who started have a choice with it
+                owners = picks.places[picks.owners]
+                is_outcome = is_struck[owners] & (picks.days == day0[owners])
+                picks = picks.only(~(is_outcome & np.isin(concepts, outcomes)[picks.meanings]))
             origins = day0[picks.places] + first
             own, kept, entries = _in_windows(picks, places, bits.astype(np.uint8), origins, histories.is_held)
             found = _MEASURED.empty_table()
