@@ -1,7 +1,7 @@
 # Screens of 30,000 estimates
 
 The LEGEND diabetes study has 22 arms, and so 231 pairs, by 130 outcomes. The aim was to run that at 40 sites with 60M patients in an hour, on links of 100 Mbit/s, with one approval at a hospital.
-**That run has not been made.** `python -m benchmarks.speed.omop ... legend` is ready for it. [Screens](screens.md) has the earlier design, which stands: each pair is a study.
+`python -m benchmarks.speed.omop ... legend` runs it. [Screens](screens.md) has the earlier design, which stands: each pair is a study.
 
 ## What stood in the way
 
@@ -38,7 +38,44 @@ A flat screen of 231 pairs by 130 outcomes, 30,030 estimates, at one site and fo
 The OMOP case was run only in part, at 3 sites and 3% of the size. In its first 12 studies, all audited, 95.5% of the differences' intervals and 97.5% of the hazard ratios' held the truth.
 Another analyst's study was published in 33 to 54 s meanwhile.
 
+## The first run at full size
+
+It was stopped after 14 minutes, with 25 pairs published, which is about 2.1 hours for all. An hour leaves the largest hospital 15 s for each pair.
+
+| What we saw | Change |
+|---|---|
+| That hospital took about 43 s to compile each pair, mostly in passes over its whole store | [The store](event-store.md) reads only a cohort's blocks |
+| It used 1.5 of its 8 cores, and the last site was behind other work for 77% of the tail | Up to six tasks at once, each in a child process |
+| A pair sent 237 MB, or 55 GB in all, which is 24 minutes of the shared link | [Narrower words](word-widths.md) |
+| The budget's check was 11% of that hospital's samples after only eight studies | Below |
+
+**Pairs still share no compiled rows.** We had meant to compile each arm once. But day 0, the switch, the left-out concepts and the account of records all depend on the other arm, so the rules would be written twice.
+Once no pass reads the whole store, a patient is merely read 21 times, at about 40 µs each. Nor is any fit or sum per arm: each pair has its own propensity, and its outcome models share their terms with that.
+
+### More tasks at once
+
+A site ran two tasks, and used its one child only for cohorts of 100,000, which few pairs have. Now it runs three for every four cores, and starts children once it has spent 20 core-seconds beside other tasks.
+A study goes back to the child that remembers its last round. All tables now share one allowance of memory for reusable work, where each of 231 cohorts would have had 64 MB.
+
+**By itself this gained nothing that we could measure.** On four shared cores, with three coordinators and one site of 1M patients, a pair took 8.7 s before and 7.6 after, in one run each.
+The node's own process was at 97% of a core, and the budget's check held the interpreter for 40% of that. Looking at the children's memory for each task took 9% more, so that is now done 20 times a second.
+
+### The budget's check
+
+It looks at 270 columns beside every earlier pair, twice a study. We ran it alone over all 231 pairs, at a site of 160,000 patients, on a busy machine (`paths/screen_budget.py`).
+
+| Core-seconds for one pair; MiB | After 40 pairs | After 180 | After 207 |
+|---|--:|--:|--:|
+| Before | 1.0; 151 | 5.3; 470 | |
+| Pairs share the outline of their sums, and columns their sets of entries | 0.6; 95 | | 4.2; 226 |
+| Each earlier study's account is read once | | | 1.9; 228 |
+
+The memory mattered more than the time. A site with the default 1,024 MiB works on one task alone once it holds 460. The verdicts were the same in the first 45 pairs, where we compared them.
+The same run, which charged the dearest costs, had that site sit out a pair from the 170th. It went on charging such pairs, which the script no longer does, so it cannot say how many would be lost.
+
+After these, 39 pairs at that one site were all audited, and 95.7% of 5,230 differences covered. Another analyst's two studies took 21 and 28 s meanwhile.
+
 ## What is left
 
-Pairs share a site's reading of each drug's patients, and no fit: each has its own cohort, so its own models and noise.
-We estimate 5 MB from a site for each pair, or 45 GB in all before compression. Three coordinators on 100 Mbit/s need about 25 minutes to take that in, so the hour leaves little room for anything that does not overlap with it.
+The node's process is the limit at a large hospital. A third of its time is the budget, and most of that is the search for structural zeros in each outcome of a new cohort.
+A tiny site pays about 1.6 core-seconds a study for 80 outcomes, whatever its rows. That is thousands of short NumPy calls, and no function has a tenth of it.

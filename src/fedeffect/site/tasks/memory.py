@@ -6,7 +6,9 @@ import math
 import mmap
 import os
 import re
+import time
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 from fedeffect.support.checkpoints import OverLimit
@@ -14,6 +16,7 @@ from fedeffect.support.heap import give_back as give_back
 from fedeffect.support.heap import keep_between_blocks as keep_between_blocks
 
 MB = 1 << 20
+_CHILDREN_EVERY_S = 0.05  # to look at each of them for every task took a tenth of a busy node's time
 
 children: set[int] = set()
 """The processes whose memory counts as this one's."""
@@ -21,7 +24,13 @@ children: set[int] = set()
 
 def private_bytes() -> int:
     """Resident memory that the system cannot reclaim, so without mapped files. Known on Linux only."""
-    return sum(map(_private_pages, [os.getpid(), *children])) * mmap.PAGESIZE
+    of_children = _pages_of(frozenset(children), time.monotonic() // _CHILDREN_EVERY_S)
+    return (_private_pages(os.getpid()) + of_children) * mmap.PAGESIZE
+
+
+@lru_cache(maxsize=1)
+def _pages_of(processes: frozenset[int], moment: float) -> int:
+    return sum(map(_private_pages, processes))
 
 
 def _private_pages(process: int) -> int:
