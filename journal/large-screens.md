@@ -79,3 +79,4 @@ After these, 39 pairs at that one site were all audited, and 95.7% of 5,230 diff
 
 The node's process is the limit at a large hospital. A third of its time is the budget, and most of that is the search for structural zeros in each outcome of a new cohort.
 A tiny site pays about 1.6 core-seconds a study for 80 outcomes, whatever its rows. That is thousands of short NumPy calls, and no function has a tenth of it.
+Keeping the JSON of the fields that a study repeats saved about 2 ms of a flat round's 40, and was dropped.

@@ -23,6 +23,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.draft import Draft
 from fedeffect.exact.message import Message
 from fedeffect.messages.protocol import Limits, NotEstimable
+from fedeffect.messages.request import encoded
 from fedeffect.site import answers
 from fedeffect.site.events import Events
 from fedeffect.site.tasks import memory
@@ -81,7 +82,7 @@ class Offloader:
         is_here = not (spare or (has_many and workspace.crowded())) and self._here.acquire(blocking=False)
         if not (spare or is_here) and (table.rows >= LEAST_ROWS or self._crowded_s >= LEAST_CROWDED_S):
             reply = self._ask_child(
-                (request.encode(), site, table, limits), workspace, at_once - 1 + has_many
+                (encoded(request), site, table, limits), workspace, at_once - 1 + has_many
             )
             if isinstance(reply, Draft):
                 return reply
@@ -202,7 +203,7 @@ def _reply(task: tuple[Any, ...], folder: Path, threads: int, common: Path | Non
     workspace = Workspace(folder, threads, _checkpoint, _store.in_folder(common), lambda: _shared.crowded)
     try:
         with checkpoints.watched(_checkpoint, lambda: _shared.room_bytes):
-            return answers.answer(Message.decode(request), site, table, limits, workspace)
+            return answers.answer(Message.decode(request, is_trusted=True), site, table, limits, workspace)
     except NotEstimable as refusal:
         return str(refusal), refusal.cohort_rows, refusal.is_foregone
     except Exception:
