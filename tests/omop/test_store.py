@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.data.omop import census, compiler, files, loader, outages, sorting, tables
+from fedeffect.data.omop import census, compiler, files, loader, outages, pages, sorting, tables
 from fedeffect.data.omop.cdm import CONCEPT, EVENTS
 from fedeffect.data.omop.codings import Codings
 from fedeffect.data.omop.manifest import Access, Allowance
@@ -43,6 +43,7 @@ def small_pages(monkeypatch):
     monkeypatch.setattr(files, "_BATCH_ROWS", 50)
     monkeypatch.setattr(loader, "_ROW_BYTES", 1 << 20)
     monkeypatch.setattr(tables, "PICKED_ROWS", 20)
+    monkeypatch.setattr(pages, "MOST_WORDS", 90)
     monkeypatch.setattr(tables, "_SCANNED_ROWS", 400)
     for name, value in {"RUN_ROWS": 120, "TEXT_ROWS": 5, "FAN_IN": 4, "_SAMPLED": 8}.items():
         monkeypatch.setattr(sorting, name, value)
@@ -55,7 +56,7 @@ def measurements(random, rows):
         values = random.choice(np.array(choices[random.integers(len(choices))]), rows)
         return pa.array(values, kind, mask=random.random(rows) < random.choice([0, 0, 0.1, 1]))
 
-    wide = [*ENDS, *random.integers(*ENDS, 300)]
+    wide = [*ENDS, ENDS[0] + 1, *random.integers(*ENDS, 300)]
     ids = [7], range(255), range(-3, 253), range(10**12, 10**12 + 70_000, 200), wide
     days = [10_000], range(10_000, 10_255), range(9000, 19_000), [-719_162, 0, 2_932_896]
     numbers = [0.0, -0.0], [1.5], [np.inf, 5e-324, -1e308], random.normal(size=400)

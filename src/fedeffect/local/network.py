@@ -99,11 +99,12 @@ def local_network(
                 _after(ahead, node) if node.role == "site" and node.name in ahead.ended else node
                 for node in nodes
             ]
-        processes, has_omop = Processes(), any(map(_holds_omop, sources.values()))
+        processes, omop = Processes(), {name for name, source in sources.items() if _holds_omop(source)}
+        ingesting = sources.keys() - omop - {*(ahead.ended if ahead else ())}
         stack.callback(processes.stop, grace_s)
         write_file(
             home / "processes.json",
-            json.dumps(list(_start(nodes, processes, steps, ahead, has_omop)), indent=1).encode(),
+            json.dumps(list(_start(nodes, processes, steps, ingesting, omop)), indent=1).encode(),
         )
         network = LocalNetwork(home, stack.enter_context(Client(home)), nodes, processes)
         wait_until_ready(home, processes, _cores(), steps)
@@ -167,7 +168,7 @@ def _cores() -> int:
 
 
 def _start(
-    nodes: Sequence[NodeProcess], processes: Processes, steps: Steps, ahead: HeadStart | None, has_omop: bool
+    nodes: Sequence[NodeProcess], processes: Processes, steps: Steps, ingesting: set[str], omop: set[str]
 ) -> Iterator[dict[str, object]]:
     """Forks the nodes. Where sites outnumber cores they are niced, or they would starve the coordinators."""
     crowding = 2 * len(nodes) / _cores()  # a site has two busy threads
@@ -176,9 +177,7 @@ def _start(
     for done, node in enumerate(nodes):
         steps.show("Starting nodes", done, len(nodes))
         if (is_site := node.role == "site") or replicas > 1:  # a lone coordinator loads its own, meanwhile
-            prepare_to_fork(
-                node.role, reads_tables=not ahead or node.name not in ahead.ended, has_omop=has_omop
-            )
+            prepare_to_fork(node.role, reads_tables=node.name in ingesting, has_omop=node.name in omop)
         pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
 

@@ -5,7 +5,7 @@ person. Each column is an array of the narrowest cells that hold it, and every r
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -28,6 +28,8 @@ CODE = "code"
 """The column of an event's `Codings`, which stands for its concept and its source concept."""
 NO_DAY = -(2**31)
 EVER = 2**40
+MOST_WORDS = 1 << 15
+"""Of a page's column. All are read to find any, for many pages at once."""
 _ALL = np.ones(1 << 16, bool)
 _ZSTD = pa.ipc.IpcWriteOptions(compression="zstd")
 
@@ -54,7 +56,7 @@ def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
     if name == "id" and not has_blanks and _counts_up(arrays):
         return Narrow(Column(0, base=int(arrays[0][0]), step=1), words, words)
     if values.type == pa.float64():
-        least, most = 0, 2**62
+        least, most = -(2**63), 2**63 - 1
     elif has_blanks:
         least, most = (each.as_py() for each in pc.min_max(values).values())
     else:
@@ -62,11 +64,12 @@ def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
         least, most = min(ends), max(ends)
     if name == CODE:
         least, most = 0, max(most, 1 << 8)
-    elif most - least >= (255 if is_listed else 2**62) or least == -(2**63):
-        codings = Codings()
-        arrays = [codings.codes(filled(each)) for each in chunks]
-        words = np.append(np.zeros(int(has_blanks), np.int64), codings.pairs()[0])
+    elif is_listed and most - least >= 255 and (listed := _listed(chunks)):
+        arrays, words = listed[0], np.append(np.zeros(int(has_blanks), np.int64), listed[1])
         least, most = 0, len(words) - 1 - has_blanks
+    elif least == -(2**63):  # cells wrap round, from just after a value that no row has
+        least = next(at + 1 for at in count(least + 1) if not any((each == at).any() for each in arrays))
+        most = least + 2**63
     base, at = least - has_blanks, 0
     cells = np.empty(len(values) * (most > base), np.min_scalar_type(most - base))
     for chunk, array in zip(chunks, arrays, strict=True) if len(cells) else ():
@@ -77,6 +80,16 @@ def narrowed(name: str, values: Any, is_listed: bool = False) -> Narrow:
         if chunk.null_count:
             own *= _bits(chunk.is_valid())
     return Narrow(Column(0, base=base, most=most - base, has_blanks=has_blanks), words, cells)
+
+
+def _listed(chunks: list[Any]) -> tuple[list[Places], Whole] | None:
+    """Each row's place among the different values, and those, unless they are too many."""
+    codings, places = Codings(), []
+    for chunk in chunks:
+        places.append(codings.codes(filled(chunk)))
+        if places[-1].max() >= MOST_WORDS:
+            return None
+    return places, codings.pairs()[0]
 
 
 def encode(

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from itertools import chain, pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -33,6 +33,15 @@ _SAMPLED = 256  # rows, for each key that shows where to cut runs
 
 Spare = Callable[[], Executor | None]
 Map = Callable[..., Iterable[Any]]
+
+
+class _Slice(NamedTuple):
+    """Some of a page's keys."""
+
+    page: Page
+    first: int
+    stop: int
+    first_row: int
 
 
 class Writer:
@@ -142,7 +151,9 @@ class Writer:
             merges = -(-len(runs) // FAN_IN)
             groups = ([page for run in runs[at::merges] for page in run] for at in range(merges))
             runs = [self._merged(former, group, most_rows >> 2 * self._has_text, each) for group in groups]
-            keyless = self.write((self._rows(former, page, 0, page.keys, 0) for page in keyless), RUN_ROWS)
+            keyless = self.write(
+                (self._rows(former, [_Slice(page, 0, page.keys, 0)]) for page in keyless), RUN_ROWS
+            )
             former.unlink()
             if merges <= 1:
                 return [page for run in runs for page in run] + keyless
@@ -158,29 +169,37 @@ class Writer:
         chosen = np.sort(np.concatenate([*each(sample, merged)]))[::step]
         huge = chosen[1:][chosen[1:] == chosen[:-1]]
         firsts = np.union1d(chosen, huge[huge < 2**63 - 1] + 1)
-        ranged: list[list[tuple[Page, int, int, int]]] = [[] for _ in firsts]
+        ranged: list[list[_Slice]] = [[] for _ in firsts]
         for page in merged:
             keys, starts = Stretch(path, [page]).keys()
             cuts = np.append(np.searchsorted(keys, firsts), page.keys)
-            for at in np.flatnonzero(np.diff(cuts)):
-                ranged[at].append((page, int(cuts[at]), int(cuts[at + 1]), int(starts[cuts[at]])))
+            for at in np.flatnonzero(np.diff(cuts)).tolist():
+                ranged[at].append(_Slice(page, int(cuts[at]), int(cuts[at + 1]), int(starts[cuts[at]])))
 
         def of_range(at: int) -> list[Page]:
-            batches = (self._rows(path, *own) for own in ranged[at])
-            return self.write(batches, most_rows if firsts[at] in huge else np.inf)
+            is_huge = firsts[at] in huge
+            groups = (
+                [[own] for own in ranged[at]] if is_huge or self._has_text else filter(None, [ranged[at]])
+            )
+            return self.write((self._rows(path, own) for own in groups), most_rows if is_huge else np.inf)
 
         return [page for own in each(of_range, range(len(firsts))) for page in own]
 
-    def _rows(self, path: Path, page: Page, first: int, stop: int, first_row: int) -> Any:
-        """Of the page's keys from `first`, which starts at `first_row`."""
-        stretch, own = Stretch(path, [page]), np.array([[first], [stop - first]])
-        keys, sizes = (stretch.whole(name, *own)[0] for name in ("keys", "sizes"))
-        kinds, rows = {CODE: pa.int32(), **fields.types(self.table)}, np.array([[first_row], [sizes.sum()]])
-        columns = {
-            name: stretch.values(name, kind, *rows) for name, kind in kinds.items() if name in page.columns
-        }
+    def _rows(self, path: Path, slices: Sequence[_Slice]) -> Any:
+        stretch = Stretch(path, [each.page for each in slices])
+        first, stop, first_row, *held = np.array(
+            [(*each[1:], each.page.keys, each.page.rows) for each in slices]
+        ).T
+        key_bases, row_bases = (each.cumsum() - each for each in held)
+        keys, sizes = (stretch.whole(name, key_bases + first, stop - first)[0] for name in ("keys", "sizes"))
+        rows = row_bases + first_row, np.add.reduceat(sizes, (stop - first).cumsum() - (stop - first))
+        names = {name for page in stretch.pages for name in page.columns}
+        kinds = {CODE: pa.int32(), **fields.types(self.table)}
+        columns = {name: stretch.values(name, kind, *rows) for name, kind in kinds.items() if name in names}
         if key := self.table.key:
-            columns[key] = np.repeat(keys, sizes) if page.span else pa.nulls(page.rows, pa.int64())
+            columns[key] = (
+                np.repeat(keys, sizes) if slices[0].page.span else pa.nulls(sizes.sum(), pa.int64())
+            )
         return pa.table(columns)
 
 
@@ -205,19 +224,20 @@ def _sorted(given: Any) -> tuple[Whole, Whole, range | Whole]:
         starts.append(own + count)
         count += len(chunk)
         if (keys[-1][1:] < keys[-1][:-1]).any() or (keys[1:] and keys[-1][0] < keys[-2][-1]):
-            rows = np.concatenate(chunks, dtype=np.int64)
-            own = run_starts(rows := rows.take(order := _order(rows)))
+            rows, order = _in_order(np.concatenate(chunks, dtype=np.int64))
+            own = run_starts(rows)
             return rows[own], np.append(own, len(rows)), order
     own = run_starts(found := np.concatenate(keys, dtype=np.int64))
     return found[own], np.append(np.concatenate(starts)[own], count), range(count)
 
 
-def _order(keys: Whole) -> Whole:
-    """A radix sort, which takes a fraction of the time of comparing. Rows of one key keep their order."""
-    above = (keys - keys.min()).view(np.uint64)
-    order = np.argsort(above.astype(np.uint16), kind="stable")
-    for shift in range(16, int(above.max()).bit_length(), 16):
-        order = order.take(
-            np.argsort((above >> np.uint64(shift)).astype(np.uint16).take(order), kind="stable")
-        )
-    return order
+def _in_order(keys: Whole) -> tuple[Whole, Whole]:
+    """With the place that each had. Sorting both in one word takes a third of the time."""
+    least, bits = keys.min(), len(keys).bit_length()
+    if int(keys.max()) - int(least) >> 63 - bits:
+        return keys.take(order := keys.argsort()), order
+    keys -= least
+    keys <<= bits
+    keys |= np.arange(len(keys))
+    keys.sort()
+    return (keys >> bits) + least, keys & (1 << bits) - 1
