@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.data.omop.arrays import Whole, pieces_of, take_ranges
+from fedeffect.data.omop.arrays import Whole, pieces_of, sorted_with_order, take_ranges
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import Entries, with_ancestors
 from fedeffect.data.omop.store import Store
@@ -34,9 +34,9 @@ _NOTHING = Run(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.uint
 
 def in_order(runs: Sequence[Run]) -> Run:
     rows, lengths, entries = map(np.concatenate, zip(_NOTHING, *runs, strict=True))
-    order = np.argsort(rows)
+    rows, order = sorted_with_order(rows)
     return Run(
-        rows[order], lengths[order], take_ranges(entries, (lengths.cumsum() - lengths)[order], lengths[order])
+        rows, lengths[order], take_ranges(entries, (lengths.cumsum() - lengths)[order], lengths[order])
     )
 
 

@@ -20,6 +20,14 @@ def take_ranges(cells: NDArray[Any], firsts: Whole, lengths: Whole) -> NDArray[A
     return taken
 
 
+def sorted_with_order(keys: Whole) -> tuple[Whole, Whole]:
+    """With the place that each had. Those that are equal keep their order. It may sort them in place."""
+    if not native.kernels:
+        return keys.take(order := keys.argsort(kind="stable")), order
+    native.kernels.sort_keys(keys, order := np.empty_like(keys))
+    return keys, order
+
+
 def ranges(firsts: NDArray[Any], lengths: NDArray[Any]) -> Whole:
     """The numbers in those ranges, one after another."""
     return np.arange(lengths.sum()) + np.repeat(firsts - (lengths.cumsum() - lengths), lengths)

@@ -28,7 +28,7 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 _FILES, _HELPER = "files", "store"
-_HELPER_MB = 100  # of the allowance, for each thread that works ahead
+_HELPER_MB = 150  # of the allowance, for each thread that works ahead
 _NO_DISK = "The cohort needs more disk than `resources.disk_mb` in policy.toml allows."
 _LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
 

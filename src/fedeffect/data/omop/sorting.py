@@ -16,7 +16,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import fields, pages
-from fedeffect.data.omop.arrays import Whole, pieces_of, run_starts
+from fedeffect.data.omop.arrays import Whole, pieces_of, run_starts, sorted_with_order
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.codings import Codings
 from fedeffect.data.omop.pages import CODE, Narrow, Stretch
@@ -224,20 +224,8 @@ def _sorted(given: Any) -> tuple[Whole, Whole, range | Whole]:
         starts.append(own + count)
         count += len(chunk)
         if (keys[-1][1:] < keys[-1][:-1]).any() or (keys[1:] and keys[-1][0] < keys[-2][-1]):
-            rows, order = _in_order(np.concatenate(chunks, dtype=np.int64))
+            rows, order = sorted_with_order(np.concatenate(chunks, dtype=np.int64))
             own = run_starts(rows)
             return rows[own], np.append(own, len(rows)), order
     own = run_starts(found := np.concatenate(keys, dtype=np.int64))
     return found[own], np.append(np.concatenate(starts)[own], count), range(count)
-
-
-def _in_order(keys: Whole) -> tuple[Whole, Whole]:
-    """With the place that each had. Sorting both in one word takes a third of the time."""
-    least, bits = keys.min(), len(keys).bit_length()
-    if int(keys.max()) - int(least) >> 63 - bits:
-        return keys.take(order := keys.argsort()), order
-    keys -= least
-    keys <<= bits
-    keys |= np.arange(len(keys))
-    keys.sort()
-    return (keys >> bits) + least, keys & (1 << bits) - 1

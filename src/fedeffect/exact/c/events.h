@@ -85,6 +85,29 @@ FUNCTION(count_cells, "Hc qn!") {
     return DONE;
 }
 
+/* A radix sort, since NumPy's sort of whole words is several times slower on some processors. */
+FUNCTION(sort_keys, "qn! qn!") {
+    enum { BITS = 10 };
+    int64_t *keys = ARRAY(0), *order = ARRAY(1), least = INT64_MAX, most = INT64_MIN;
+    const Size count = SIZE('n');
+    struct __attribute__((packed)) { uint64_t above; uint32_t at; } *room, *from, *to, *other;
+    CHECK(count <= UINT32_MAX);
+    if (!(from = room = malloc(2 * count * sizeof *room + 1))) return NO_MEMORY;
+    to = room + count;
+    for (Size i = 0; i < count; i++) least = keys[i] < least ? keys[i] : least, most = keys[i] > most ? keys[i] : most;
+    for (Size i = 0; i < count; i++) from[i].above = (uint64_t)keys[i] - least, from[i].at = i;
+    for (int shift = 0; shift < 64 && ((uint64_t)most - least) >> shift; shift += BITS) {
+        uint32_t starts[(1 << BITS) + 1] = {0};
+        for (Size i = 0; i < count; i++) starts[(from[i].above >> shift) % (1 << BITS) + 1]++;
+        for (int digit = 1; digit < 1 << BITS; digit++) starts[digit] += starts[digit - 1];
+        for (Size i = 0; i < count; i++) to[starts[(from[i].above >> shift) % (1 << BITS)]++] = from[i];
+        other = from, from = to, to = other;
+    }
+    for (Size i = 0; i < count; i++) keys[i] = from[i].above + least, order[i] = from[i].at;
+    free(room);
+    return DONE;
+}
+
 FUNCTION(take_ranges, "Bc qr qr Bo!") {
     const int64_t *firsts = ARRAY(1), *lengths = ARRAY(2);
     Size count = 0;

@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 25, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 26, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, under which the GIL is kept; 512 KiB was slower, in journal/native-kernels.md */
 };
@@ -424,7 +424,7 @@ static PyObject *py_use(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     METHOD(pick_rows), METHOD(number_pairs), METHOD(take_ranges), METHOD(tally_sets),
-    METHOD(seal_cells), METHOD(read_cells), METHOD(find_cells), METHOD(find_pairs), METHOD(find_owners), METHOD(count_cells),
+    METHOD(seal_cells), METHOD(read_cells), METHOD(sort_keys), METHOD(find_cells), METHOD(find_pairs), METHOD(find_owners), METHOD(count_cells),
     METHOD(count_witnessed), METHOD(count_at_risk), METHOD(count_in_windows),
     METHOD(flag_row_sums), METHOD(flag_column_sums), METHOD(history_flags), METHOD(with_ancestors),
     METHOD(short_flag_row_sums), METHOD(short_flag_column_sums), METHOD(evaluate), METHOD(weighed_grams),
