@@ -115,6 +115,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [budget-for-small-hospitals](budget-for-small-hospitals.md) | How does a small hospital answer a busy week with no person, and no patient moved? |
 | [shared-models-privacy](shared-models-privacy.md) | What do the shared models keep of one patient? |
 | [event-store](event-store.md) | How are OMOP tables kept, so that a cohort takes seconds? Which other sources are read? |
+| [reading-by-patient](reading-by-patient.md) | How does a cohort's cost come to follow the cohort, and not the hospital? |
 | [omop-cohorts](omop-cohorts.md) | How is a study's cohort compiled from OMOP tables? |
 | [episodes](episodes.md) | How do one study file's keys and ATLAS's cohort definitions share one set of rules? |
 | [designs](designs.md) | Where does a design's code live, and how are outcomes that are values read? |

@@ -1,5 +1,7 @@
 # A store of events, in the order of patients
 
+[Reading by patient](reading-by-patient.md) has since replaced its checksums, its sorting and its single thread.
+
 ## The problem
 
 Compiling a cohort was the largest part of an OMOP study's cost, and of the tail of its wait. The site's copy of its tables was Parquet, and DuckDB scanned it about four times for each study.

@@ -121,8 +121,7 @@ def small_batches(monkeypatch):
     monkeypatch.setattr(ancestors, "_RECORD_BYTES", 1 << 22)  # so that records go to disk, as at a large site
     monkeypatch.setattr(ancestors, "_RUN_ROWS", 16)
     monkeypatch.setattr(sorting, "RUN_ROWS", 300)  # so that a census takes a few people at a time
-    monkeypatch.setattr(tables, "PICKED_ROWS", 300)
-    monkeypatch.setattr(tables, "_SCANNED_ROWS", 300)
+    monkeypatch.setattr(tables, "_MOST_PAGES", 1)
     monkeypatch.setattr(sorting, "RUN_ROWS", 128)
     monkeypatch.setattr(records, "_BATCH_ROWS", 7)
     monkeypatch.setattr(stored, "_WHOLE_ENTRIES", 4)

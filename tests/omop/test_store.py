@@ -44,7 +44,7 @@ def small_pages(monkeypatch):
     monkeypatch.setattr(loader, "_ROW_BYTES", 1 << 20)
     monkeypatch.setattr(tables, "PICKED_ROWS", 20)
     monkeypatch.setattr(pages, "MOST_WORDS", 90)
-    monkeypatch.setattr(tables, "_SCANNED_ROWS", 400)
+    monkeypatch.setattr(tables, "_MOST_PAGES", 4)
     for name, value in {"RUN_ROWS": 120, "TEXT_ROWS": 5, "FAN_IN": 4, "_SAMPLED": 8}.items():
         monkeypatch.setattr(sorting, name, value)
 

@@ -119,6 +119,11 @@ def find(path: Path, columns: Sequence[Column], wanted: NDArray[np.bool_]) -> Pl
     return found[:, : count[0]].copy()
 
 
+def verify(path: Path, column: Column) -> None:
+    for each in filter(None, (column, column.words)):
+        read(path, [Column(each.rows, each.width, at=each.at, seed=each.seed)], kind=np.uint8)
+
+
 def _layout(columns: Sequence[Column], origin: int = 0) -> Whole:
     """As the kernels take it."""
     found, first, word = [], 0, 0

@@ -117,7 +117,7 @@ class Store:
         for name, table in self.index.tables.items():
             for page in table.pages:
                 for column in page.columns.values():
-                    blocks.read(self.folder / name, [column])
+                    blocks.verify(self.folder / name, column)
 
     def table(self, table: cdm.CdmTable) -> StoredTable:
         """Raises the table's fault, if it has one."""

@@ -17,7 +17,7 @@ from fedeffect.data.omop.outages import Witnesses, find_outages
 from fedeffect.data.omop.pages import NO_DAY
 from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.standard import Calendar, calendar_of, describe_people, prepare, records_of
-from fedeffect.data.omop.tables import Among, Tables
+from fedeffect.data.omop.tables import PICKED_ROWS, Among, Tables
 from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.domains import CORE_DOMAINS, Domain
 
@@ -27,7 +27,6 @@ COUNTED_PEOPLE, _ONE_IN = 200_000, 40
 """The inventory samples more, and a large site more still, or a loose bound on its users of a rare drug makes
 studies wait for it."""
 
-_TOGETHER = 4096  # people, whom one thread counts at a time
 _SAMPLED = Among("person", "SELECT person FROM sampled")
 _IN_SAMPLE = f"person IN ({_SAMPLED.query})"
 _CHECKED = ("person", "concept", "is_mapped_anew", "day", "last_day", "supply", "value", "unit")
@@ -136,7 +135,9 @@ def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole
             )
         return patients
 
-    counts = tables.engine.ahead(count, np.split(people, range(_TOGETHER, len(people), _TOGETHER)))
+    records = sum(page.rows for table in read for page in tables.pages(table))
+    groups = 1 + records * len(people) // (tables.store.arrays("people").size * PICKED_ROWS)
+    counts = tables.engine.ahead(count, np.array_split(people, groups))
     return concepts, sum(counts, np.zeros(len(concepts), np.int64)), coded[is_seen]
 
 

@@ -20,8 +20,7 @@ from fedeffect.data.omop.store import Page, Store
 
 PICKED_ROWS = 1 << 20
 """About so many are read and looked at together. With fewer, threads would wait for the interpreter."""
-_MOST_PAGES = 64  # whose keys are read together
-_SCANNED_ROWS = 1 << 24  # at most, whose codes are searched together
+_MOST_PAGES = 16  # that are read together. A few patients may have most of their rows
 _PROBED_ROWS = 1 << 14  # which show what share of the rows a search will find
 _COPIED_ROWS = 1 << 18
 _FOCUS_PART = 4  # of the engine's memory
@@ -177,7 +176,7 @@ class Tables:
         if keys is None and given and sought is not None:
             probed = given[len(given) // 2]
             cells, _ = Stretch(path, [probed]).whole(pages.CODE, np.arange(min(probed.rows, _PROBED_ROWS)))
-            share = max(4 * by_code[cells].mean(), PICKED_ROWS / _SCANNED_ROWS)
+            share = max(4 * by_code[cells].mean(), 1 / _MOST_PAGES)
             found = self.engine.ahead(searched, _stretches(table, given, None, min(share, 1)))
         else:
             found = self.engine.ahead(of_piece, pieces())
