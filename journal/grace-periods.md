@@ -28,19 +28,37 @@ The Census counts the events on the day of a start, times their odds against tha
 |---|--:|
 | Suppose no effect on the first day | 0.75 |
 | Suppose the later effect | 0.6, and the estimate's own error feeds back into it |
-| Take starts to come first, if the ratio is within an error of the later effect. This is the rule | 0.45 |
+| Take starts to come first, if the ratio is within an error of the later effect. The estimate still does | 0.45 |
 
 Each is from 40 to 100 draws. About 0.25 of each is there in any order: the lasso leaves out weak codes that the pooled analysis is given.
 
-## The variance
+## Narrow intervals, which were bias
 
-Weights taken as known should overstate it. But they are heavy for the sickest patients, and even the pooled analysis with the true model had a deviation of 1.09 of its standard errors, in 400 draws. Ours differs from it by a further 0.4. So variances are multiplied by 1.2.
-Counting more of the balancing as evidence of bias was tried, and changed nothing, since the noise on that evidence hides it.
+Variances were first multiplied by 1.2, a number tuned on these worlds, and hazard ratios still covered 85% to 98%. With the factor at 1, the estimate's spread was no more than the pooled analysis's. It was bias.
+A patient's clones already counted as one in the variance. Each line has the mean gap from the pooled analysis, in its standard errors, over the same 45 to 48 draws.
+
+| World | Change | Risk difference | Hazard ratio |
+|---|---|--:|--:|
+| `grace-lost` | The factor removed | 0.15 | 0.19, and the pooled analysis itself had 0.40 |
+| | The ratio had nobody been lost | 0.18 | 0.19, and the pooled analysis had 0.02 |
+| `grace-same-day` | The factor removed | 0.56 | 0.61 |
+| | Later events compared like with like, each arm's weight kept whole, and no error added to the ratio | 0.49 | 0.50 |
+| | That error added again | 0.28 | 0.28 |
+| | An outcome on day 0 left out of the history (60 other draws) | 0.23 | 0.21 |
+
+- **The truth and the Cox model were different averages.** The strategies barely differ in the first days, and censoring favours those days. The truth was always the average had nobody been lost, so the estimate now is too, and so is the reference's.
+- **The later effect was too near 1.** It counted the treated arm's events within the period, but not the controls'. And weight that was given to tied events was taken from nobody, so the controls' added up to 1.018.
+- **The order of a day is not identified.** A new world, with mixed order and a drug that acts late, had a bias of -0.7 and covered 87%. The interval now reaches to the other reading. As evidence of the learner's kind, that allowance was shrunk by its noise and cancelled by the balancing, so the Census gives it directly. Coverage became 98%, at 1.14 times the width.
+- **An outcome on day 0 leaked into the history.** Only those who had started have a choice on that day, so the record predicted a start perfectly. Those rows' scores were extreme, and the model of censoring gave them weights of 20. A secondary outcome was 5 standard errors off in 2 of 40 draws of `grace-same-day-harm`. Leaving the record out took its error from 1.71 to 1.03 times the pooled one, and the main bias from -0.45 to 0.00.
+  It was found last, in a column that only looked a little noisy. The worlds in which starts come first were run again, but for `grace-next-day`, `grace-mixed-harm` and 100 draws of `grace-day`.
+
+Fitting censoring with the clones' weights was our first guess, and was not built: with 3% lost each day, the gap was no larger than with few lost. Sixty draws of `grace-mixed` and of `grace-same-day` from before the last change covered 98% and 97%, and their hazard ratios 97% and 95%.
 
 ## Open
 
 - A drug that is started because of the outcome, on its day, looks harmful. A check warns, and nothing corrects it.
-- Hazard ratios covered in 85% to 98% of draws, by world, and under 93% in five of eight: [the figures](../docs/accuracy.md#other-designs). No outcome's model corrects them.
-- Models of censoring and of missing values are fitted without the clones' weights.
+- Other records that come with an outcome on day 0 leak as its own did. The cure is to leave every day with a tie out of the model of starting, and not only those with no start.
+- With six days, the controls' weights add up to 1.03, and the privacy limit of about 28 cuts those of the sickest, which reach 100. Those lower the controls' risk by 1.2% and 2.8%. Twice the limit would give back only a third of the second.
+- About 0.2 standard errors of bias is there in any order. We put it down to the lasso, and have not shown that.
 - The dense fits' noise is not raised for a patient's days. With 6 days, one patient moved an entry about twice as far as in a study with a landmark. Those sums are seen only in totals.
 - A site stores up to 32 histories for an entry. No large site was timed.

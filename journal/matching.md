@@ -20,7 +20,7 @@ Through the whole pipeline, one patient moved no entry by more than 0.9 deviatio
 ## The choices
 
 - **The score is the shared model's alone.** A site's own terms would let one patient move every score there.
-- **The figures are not adjusted by regression.** Adjusting is more precise, but would not equal MatchIt's. The outcome's model gives the variance, and a one-sided allowance for the imbalance that is left.
+- **The figures are not adjusted by regression.** Adjusting is more precise, but would not equal MatchIt's. The outcome's model gives the variance, and the imbalance that is left, by which the interval moves.
 - **The variance is not clustered by pair,** since one patient can change every pair.
 - **A page of a large site is chosen by a patient's key,** so that nobody can push another into the next.
 - **A high ratio is lowered in a small cohort.** The count of controls has the ratio times the usual noise, and at 100 that closed the totals of a study of 1,400.
@@ -31,8 +31,15 @@ Through the whole pipeline, one patient moved no entry by more than 0.9 deviatio
 
 At one site, the Score round of 1:4 matching held at most 123 MB with a million rows, and 132 MB with three million.
 
+## The imbalance that is left
+
+It was first an allowance, which made `strata-stay` 1.21 times as wide as the pooled analysis. But it is measured far more precisely than the effect, so it is no doubt. Moving both ends by it gave a width of 0.96 and the same coverage, 97%, on 60 of the same draws.
+On 100 new draws each, risk differences covered 92% and hazard ratios 89% and 94% in the two timed worlds of strata, where the allowance had given 96% to 97%. The intervals' middles had no bias, and deviations of 1.04 to 1.13 of their errors; in 60 other draws, 0.90.
+
+Matched measures leaned towards zero in an outside check. In 45 draws of `pairs-omop`, the matched rows' difference had a bias of 0.26 standard errors, and the adjusted one 0.04. We suspected the lasso's score. But greedy matching on the true model left an imbalance of 0.24 too:
+where controls run short, the last matches all lie on one side, and in that world confounding opposes the effect. Only adjusting would remove it, and the estimate would then not be MatchIt's. So the interval moves, and the estimate does not.
+
 ## Open
 
-- Five strata leave bias. The textbook interval then covers as little as 68%, and ours is over 1.15 times as wide, to cover.
 - A category with very many levels has rates that each site works out, through which one patient moves others' scores.
 - Without `patient_id`, the order of matching is a hash of the whole row, so changing an outcome moves that patient in the order.
