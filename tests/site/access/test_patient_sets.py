@@ -45,6 +45,24 @@ def test_leverages_rule_out_most_patients_and_none_whom_a_regression_exposes(see
     assert sets.cells.leverages == pytest.approx(plain, abs=1e-3)
 
 
+@pytest.mark.parametrize("share", [0, 0.1, 1])
+@pytest.mark.parametrize("is_sure", [True, False])
+def test_a_regression_gives_what_one_without_each_patient_in_turn_does(share, is_sure):
+    random, sets = np.random.default_rng(0), PatientSets()
+    members = np.r_[np.ones((1, 30), bool), random.random((11, 30)) < 0.8]
+    places = [((sets.add(np.flatnonzero(each)), 1.0),) for each in members]
+    most = [0 if at % 3 == 0 and not is_sure else at for at in range(12)]
+    costs = random.uniform(1, 5, (12, 2)) * [[at < 9, at > 5] for at in range(12)]
+    sums = {Movers(places[at], places[most[at]]): tuple(costs[at]) for at in range(12)}
+    scale, plain = np.sqrt(costs @ [1, share])[:, None], []
+    for patient in range(30):
+        others = np.delete(scale * members, patient, axis=1)
+        moves = scale * np.c_[members[:, patient], members[most, patient]]
+        plain.append(np.diag(moves.T @ np.linalg.solve(0.16 * others @ others.T + np.eye(12), moves)).max())
+    found = np.repeat(Regression(sets, sums, ()).above(0, share), sets.cells.sizes.astype(int))
+    assert sorted(found) == pytest.approx(sorted(plain), rel=1e-4)
+
+
 class Watched:
     """A table with a version, which notes the columns that are read."""
 

@@ -21,9 +21,10 @@ from fedeffect.site.access import substitution
 from fedeffect.site.access.groups import Asked, Group
 from fedeffect.site.access.influence import Column
 from fedeffect.site.access.movers import Reader, Sum
-from fedeffect.site.access.patient_sets import RIDGE, Indices, Movers, PatientSets, Weighted
+from fedeffect.site.access.patient_sets import RIDGE, Movers, PatientSets, Weighted
 from fedeffect.site.access.substitution import OTHERS_VARIANCE, Floats, whitener
 from fedeffect.support import checkpoints
+from fedeffect.support.caching import cached_property
 
 _MOST_SUMS = 768  # in one regression, whose memory and time grow with their square; a judgement
 _MANY_CELLS = 8192  # from which it pays to rule most out by their leverages
@@ -151,35 +152,25 @@ class Regression:
     def __init__(
         self, sets: PatientSets, costs: _Costs, without: Collection[int], slight: float = 0.0
     ) -> None:
-        self._cells, self._sums, self.costs, self._least = sets.cells, [*costs], costs, 0.0
+        self._cells, self._sums, self.costs, self._least = sets.cells, [*costs], costs, slight
         self._sets = np.array(sorted({at for each in costs for at, _ in each.seen + each.perhaps}), np.intp)
         cells = np.arange(len(self._cells.sizes))
         self._left_out = self._cells.in_any(cells if without else cells[:0], [*without])
         is_bounded = not len(self._left_out) and all(each.seen == each.perhaps for each in costs)
-        if (
-            slight
-            and is_bounded
-            and len(cells) >= _MANY_CELLS
-            and OTHERS_VARIANCE * sum(map(sum, costs.values())) < 1 / RIDGE
-        ):
+        is_bounded &= OTHERS_VARIANCE * sum(map(sum, costs.values())) < 1 / RIDGE
+        if slight and is_bounded and len(cells) >= _MANY_CELLS:
             # No sums tell more of a patient than all of the sets would, with no noise.
             self._cells, most = sets.spanning(self._cells), OTHERS_VARIANCE * slight
-            cells, self._least = np.flatnonzero(self._cells.leverages >= most / (1 + most)), slight
+            cells = np.flatnonzero(self._cells.leverages >= most / (1 + most))
         self._present = np.setdiff1d(self._cells.in_any(cells, self._sets), self._left_out, True)
-        self._found: dict[tuple[float, float], Floats] = {}
 
     def largest(self, share: float) -> float:
         return float(self.above(0, share).max(initial=self._least))
 
     def above(self, least: float, share: float) -> Floats:
         """For the cells that pass `least` with the new study in full."""
-        if (least, share) not in self._found:
-            if (0, 1) not in self._found:
-                self._found[0, 1] = self._exposures(self._present, 1)
-            chosen = self._found[0, 1] >= least
-            found = self._found[0, 1][chosen] if share == 1 else self._exposures(self._present[chosen], share)
-            self._found[least, share] = found
-        return self._found[least, share]
+        parts, sizes = self._parts
+        return _exposures(parts, sizes, share)[_exposures(parts, sizes, 1) >= least]
 
     def if_unhidden(self, share: float) -> float:
         """The largest exposure, if nobody hid anybody."""
@@ -189,32 +180,36 @@ class Regression:
         found = ((is_in @ costs).max() for _, is_in in self._cells.memberships(self._present, self._sets))
         return float(max(found, default=0))
 
-    def _exposures(self, cells: Indices, share: float) -> Floats:
-        if not len(cells):
-            return np.zeros(0)
+    @cached_property
+    def _parts(self) -> tuple[Floats, Floats]:
+        """What `_exposures` needs of each cell, so that every share of the new study's cost is quick."""
+        if not len(self._present):
+            return np.zeros((3, 0, 1)), np.zeros(0)
         seen = self._weights([each.seen for each in self._sums])
+        earlier, latest = np.array([*self.costs.values()]).T
         overlaps = self._cells.overlaps[np.ix_(self._sets, self._sets)]
         if len(self._left_out):
             overlaps -= self._cells.overlaps_within(self._left_out, self._sets)
-        whitening = whitener(
-            seen @ overlaps @ seen.T, np.array([_at(share, each) for each in self.costs.values()])
-        )
+        overlaps, new = seen @ overlaps @ seen.T, np.flatnonzero(latest)
+        known = whitener(overlaps, earlier)
+        # What is left of the new sums once the earlier ones are known, along axes that are independent.
+        explained, scale = OTHERS_VARIANCE * known @ overlaps[:, new], np.sqrt(latest[new])
+        left = OTHERS_VARIANCE * overlaps[np.ix_(new, new)] - explained.T @ explained
+        sizes, axes = np.linalg.eigh(left * np.outer(scale, scale))
+        whitening = np.r_[known, axes.T * scale @ (np.eye(len(seen))[new] - explained.T @ known)]
         to_seen, to_most = (whitening @ seen).T.astype(np.float32), None
         if any(each.seen != each.perhaps for each in self._sums):
             to_most = (whitening @ self._weights([each.perhaps for each in self._sums])).T.astype(np.float32)
-        found = []
-        for _, is_in in self._cells.memberships(cells, self._sets):
+        found, old = [], len(known)
+        for _, is_in in self._cells.memberships(self._present, self._sets):
             checkpoints.check()
             moved = is_in @ to_seen
-            own = np.einsum("cs,cs->c", moved, moved)
-            # The covariance holds the patient's own variance too, which the Woodbury identity takes out.
-            rest = np.maximum(1 - OTHERS_VARIANCE * own, 1e-6)
-            found.append(own / rest)
+            products = [moved * moved]
             if to_most is not None:
-                most = is_in @ to_most
-                shared = OTHERS_VARIANCE * np.square(np.einsum("cs,cs->c", most, moved)) / rest
-                found[-1] = np.maximum(found[-1], np.einsum("cs,cs->c", most, most) + shared)
-        return np.concatenate(found).astype(np.float64)
+                products += [(most := is_in @ to_most) * most, most * moved]
+            parts = np.array([np.c_[each[:, :old].sum(axis=1), each[:, old:]] for each in products], float)
+            found.append(parts[:, _exposures(parts, sizes, 1) >= self._least])
+        return np.concatenate(found, axis=1), sizes
 
     def _weights(self, sums: list[Weighted]) -> Floats:
         rows, sets, weights = zip(
@@ -223,6 +218,17 @@ class Regression:
         found = np.zeros((len(sums), len(self._sets)))
         found[rows, np.searchsorted(self._sets, sets)] = weights
         return found
+
+
+def _exposures(parts: Floats, sizes: Floats, share: float) -> Floats:
+    """`parts` has products of each cell's movements: seen by seen, and perhaps most by most and by seen. Each
+    is given for the earlier sums together, and then along each new axis, whose variance is in `sizes`."""
+    own, *uncertain = parts @ np.r_[1, share / (1 + share * np.maximum(sizes, 0))]
+    # The covariance holds the patient's own variance too, which the Woodbury identity takes out.
+    rest = np.maximum(1 - OTHERS_VARIANCE * own, 1e-6)
+    most, shared = uncertain or (0, 0)
+    found: Floats = np.maximum(own / rest, most + OTHERS_VARIANCE * np.square(shared) / rest)
+    return found
 
 
 def _at(share: float, costs: tuple[float, float]) -> float:
