@@ -243,6 +243,21 @@ def test_a_hurried_plan_adds_up_what_a_site_costs_it_in_short_rounds(simulated, 
         assert status.missed_planning == missed
 
 
+def test_haste_keeps_no_site_out_of_score_or_of_another_study(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start({name: {"rows": 1000, "took_s": 1} for name in (*PEERS, "away", "x")})
+        net.sites["away"].stop()
+        net.sites["x"].took_s = 6
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.3, "wait_s": 12})
+        await net.analyst.until(study, lambda status: status.progress.round > 1)
+        net.sites["x"].took_s = 2
+        (machine,) = net.world.machines.values()
+        assert not machine.run.coordinator.components.presence.is_slow("x", now())
+        assert (await net.analyst.until(study)).missed_planning == ("away", "x")
+        assert absent(await net.analyst.result(study, 1)) == ["away"]
+
+
 def test_score_is_spare_at_a_straggler_once_the_others_meet_the_rule(simulated):
     @simulated(replicas=1)
     async def _(net):

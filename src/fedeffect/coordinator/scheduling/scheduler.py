@@ -226,7 +226,8 @@ class Scheduler:
                 continue  # its work there is most of Score's, and its counts fix the plan
             if rounds.share_of(lacking | {site}, active.participants) <= MOST_HURRIED:
                 lacking.add(site)
-                stragglers.leave(site, self._presence, now)
+                stragglers.hurried.add(site)
+                stragglers.leave(site)
 
     def _is_able(self, active: ActiveStudy, site: str, now: float) -> bool:
         return self._presence.doing(site, active.stragglers.pace.task, now) not in UNABLE

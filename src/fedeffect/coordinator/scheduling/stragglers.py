@@ -40,9 +40,9 @@ AILING_S = 8.0
 """Any site may ail by at most this. One that another study has lately left behind starts with so much."""
 STALLED_S = 30.0
 """A task that is queued or on its way is given up when neither its site nor its round moves for this long."""
-HURRIED_AT, HURRIED_FOR_SIZE = 1.5, 2.5
+HURRIED_AT, HURRIED_FOR_SIZE, HURRIED_S = 1.5, 2.5, 2.0
 """A plan that lacks a site anyway gives each other the lesser of these multiples, of what the largest should
-need and of what its own size should. Over all of the plan's rounds it may pass that by `BRIEF_S`."""
+need and of what its own size should. Over all of the plan's rounds it may pass that by these seconds."""
 UNABLE = ("offline", "stuck", "held")
 
 
@@ -86,7 +86,7 @@ class RoundPace:
         """Its time beyond what a hurried plan gives it. Slow sites that have answered do not lengthen that,
         as they do the pace."""
         own_s = self.seconds.get(site, 0.0) + self.queued_s.get(site, 0.0)
-        if own_s <= 2 * SECONDS_STEP or not self._is_half_done:
+        if own_s <= BRIEF_S or not self._is_half_done:
             return 0.0
         if self._line is None:
             points = [(rows, seconds + SECONDS_STEP) for seconds, rows in self._answered]
@@ -147,6 +147,9 @@ class Stragglers:
     def __init__(self, born: float, wait_s: float, pace: RoundPace) -> None:
         self.pace = pace
         self.left_behind: set[str] = set()
+        self.hurried: set[str] = set()
+        """Those that only haste left behind. That says too little of a site for it to be left out of
+        Score, or of another study."""
         self.holding: set[str] = set()
         """Those that held a round for approval and have not answered since. Each round asks them anew."""
         self._born = born
@@ -162,6 +165,8 @@ class Stragglers:
         for site in filter(self.pace.overrun_s, self.pace.seconds):
             self._overrun_s[site] += self.pace.overrun_s(site)
         self.pace = pace
+        if pace.step == "score":
+            self.left_behind -= self.hurried
 
     def has_kept_up(self, site: str) -> bool:
         return not (site in self.left_behind or site in self._lag_s or self.pace.lag_s(site))
@@ -171,7 +176,7 @@ class Stragglers:
         found = []
         for site in sites:
             if site not in self.left_behind and self._is_working(site, presence, now):
-                if self._overrun_s.get(site, 0.0) + self.pace.overrun_s(site) <= BRIEF_S:
+                if self._overrun_s.get(site, 0.0) + self.pace.overrun_s(site) <= HURRIED_S:
                     return []
                 found.append(site)
         return found
@@ -205,12 +210,12 @@ class Stragglers:
             if self.pace.step == "census":  # its work there is most of Score's, and its counts fix the plan
                 ailing.clear()
         for site in sorted(lagging | ailing):
-            self.leave(site, presence, now)
+            self.leave(site)
+            presence.found_slow(site, now)
         return working - self.left_behind
 
-    def leave(self, site: str, presence: Presence, now: float) -> None:
+    def leave(self, site: str) -> None:
         self.left_behind.add(site)
-        presence.found_slow(site, now)
         log.info("straggler", extra={"site": site, "task": self.pace.task, "lag_s": self.pace.lag_s(site)})
 
     def _is_working(self, site: str, presence: Presence, now: float) -> bool:
@@ -227,7 +232,7 @@ class Stragglers:
             return True
         seen_until = now - presence.lag_s
         pace.elsewhere_s[site] = min(max(computing.values(), default=0.0), seen_until - pace.moved_at)
-        if presence.is_slow(site, now):  # its queue is no excuse
+        if presence.is_slow(site, now) or site in self.hurried:  # its queue is no excuse
             pace.seconds[site] = pace.elsewhere_s[site]
             if computing:
                 pace.queued_s[site] = seen_until - pace.opened_at
