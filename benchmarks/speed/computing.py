@@ -115,7 +115,7 @@ class Replay:
         opening = self._stored(self._open(asked, request, summaries, paths)) if has_sums(asked) else None
         if not round.final:
             with self._timing("Adding up and planning"):
-                return jobs.following(request, paths, opening, round, self._stored(memo))
+                return jobs.following(request, paths, opening, self._stored(memo), round)
         with self._timing("Combining"):
             estimate = jobs.estimate(request, paths, opening, ())
         self.bytes["The last opening"] = opening.stat().st_size

@@ -12,7 +12,7 @@ import hashlib
 import os
 import shutil
 import time
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Collection, Iterator, Sequence
+from collections.abc import AsyncIterable, Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from io import FileIO
 from itertools import count
@@ -38,7 +38,7 @@ THREADS, PAGE = 8, 32
 """The file threads, and the files in one hand-off to a thread."""
 RESERVE_BYTES, ROOM_HOLDS_S = 8 << 20, 0.02
 """New files are refused with less free space than this. A passed check is cached for this long."""
-WRITE_BYTES = 1 << 20
+WRITE_BYTES, READ_BYTES = 1 << 20, 4 << 20
 SMALL_BYTES, FRESH_BYTES = 256 << 10, 8 << 20
 """A small upload stays in memory for a while, since the other replicas are about to ask for it."""
 
@@ -192,7 +192,9 @@ class FileFolder:
             return await self._put_small(content)
         draft, buffer, size = self._draft(), bytearray(), 0
         try:
-            async for chunk in _whole(content) if isinstance(content, bytes) else content:
+            if isinstance(content, bytes):
+                return await self._run(self._finish, draft, content)
+            async for chunk in content:
                 buffer += chunk
                 size += len(chunk)
                 if len(buffer) >= WRITE_BYTES:
@@ -221,7 +223,7 @@ class FileFolder:
     def _draft(self) -> _Draft:
         return _Draft(f"{self._drafts}/{next(self._numbers)}")
 
-    def _finish(self, draft: _Draft, rest: bytearray) -> str:
+    def _finish(self, draft: _Draft, rest: bytes | bytearray) -> str:
         draft.hash.update(rest)
         return self._shelve(draft, rest, draft.hash.hexdigest())
 
@@ -374,7 +376,7 @@ class FileFolder:
             with self._reading(digest):
                 file = stack.enter_context(open(self._place(digest), "rb", buffering=0))
                 total = hashlib.sha256()
-                while chunk := file.read(SMALL_BYTES):
+                while chunk := file.read(READ_BYTES):
                     total.update(chunk)
                 is_sound = self._matches(digest, total.hexdigest(), file)
             if is_sound and sync:
@@ -392,7 +394,3 @@ class FileFolder:
 
     async def shelf(self, shelf: str) -> list[str]:
         return await self._run(lambda: [*filter(DIGEST.fullmatch, os.listdir(self._folder / shelf))])
-
-
-async def _whole(content: bytes) -> AsyncIterator[bytes]:
-    yield content

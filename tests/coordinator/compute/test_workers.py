@@ -69,6 +69,15 @@ async def test_a_topics_jobs_go_to_one_worker_and_others_to_the_rest():
         assert await pool.run(os.getpid, topic="c") == pids[1] != pids[0]
 
 
+async def test_an_urgent_job_waits_for_no_other(monkeypatch):
+    monkeypatch.setattr(pools, "IDLE_LOOKS", 10**6)
+    with closing(pools.ProcessPool(1)) as pool:
+        endless = asyncio.create_task(pool.run(time.sleep, 1e6))
+        await asyncio.sleep(0)
+        assert await pool.run_urgently(abs, -1, topic="a") == 1
+        assert endless.cancel()
+
+
 def alone(pool):
     return workers.Workers(SimpleNamespace(status=lambda: SimpleNamespace(replicas="a")), pool)
 

@@ -10,6 +10,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -57,7 +58,7 @@ Paths = Mapping[str, Extent]
 
 class _Round:
     def __init__(self, path: Path) -> None:
-        self.path, self.request = path, _read(path)
+        self.path, self.request = path, request_at(path)
         self.is_score = header_of(self.request).step == "score"
         self.summaries: dict[tuple[str, str], Message] = {}
 
@@ -165,7 +166,7 @@ def impossible(request: Path, summaries: Paths, probes: Path) -> list[str]:
     return impossible_in(answers.request, answers, _read(probes))
 
 
-def following(request: Path, summaries: Paths, opening: Path | None, round: Round, memo: Path) -> EncodedStep:
+def following(request: Path, summaries: Paths, opening: Path | None, memo: Path, round: Round) -> EncodedStep:
     answers = _Summaries(request, summaries, is_last=True)
     totals = totals_of(answers.request, answers, _opening(opening))
     step = Step(round.step, answers.request, round.asked, _read(memo), round.final, totals=totals)
@@ -231,6 +232,11 @@ def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
     sealed = has_sums(step.request)
     return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
+
+
+@lru_cache(maxsize=4)
+def request_at(path: Path) -> Message:
+    return _read(path)
 
 
 def _opening(path: Path | None) -> Message | None:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Any, TypeVar
@@ -30,6 +31,7 @@ LOOK_S, IDLE_LOOKS = 0.25, 8
 Looks are counted, and not seconds, so that a pause of the whole machine is not taken for a hang.
 See journal/restores-and-sickness.md.
 """
+URGENT_PLACES, TOPICS_KEPT = 2, 64  # judgements
 RESTART_S = 1.0  # between tries at starting a worker, while none will start; a judgement
 
 
@@ -105,8 +107,9 @@ class ProcessPool:
         os.environ.setdefault("PYTHONWARNINGS", "ignore:resource_tracker")
         self._places = asyncio.Semaphore(size)
         self._lanes: defaultdict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(size))
+        self._urgent_places = asyncio.Semaphore(URGENT_PLACES)
         self._idle: list[_Worker] = []
-        self._had: LRUCache[Hashable, _Worker] = LRUCache(4 * size)
+        self._had: LRUCache[Hashable, _Worker] = LRUCache(TOPICS_KEPT)
         self._jobs: set[asyncio.Task[Any]] = set()
         self._workers: set[_Worker] = set()
         self._warming: asyncio.Task[None] | None = None
@@ -127,10 +130,19 @@ class ProcessPool:
         A job goes to the worker that last had its `topic`, if that is idle, or else to the one idle longest.
         """
         async with self._lanes[for_analyst.get()]:
-            await self._places.acquire()
-            self._jobs.add(task := asyncio.create_task(self._attempt(topic, job, *arguments)))
-            task.add_done_callback(self._finished)
-            return await asyncio.shield(task)
+            return await self._run_in(self._places, topic, job, *arguments)
+
+    async def run_urgently(self, job: Callable[..., T], *arguments: Any, topic: Hashable) -> T:
+        """It waits for no ordinary job, so it may start a worker more than the pool's size."""
+        return await self._run_in(self._urgent_places, topic, job, *arguments)
+
+    async def _run_in(
+        self, places: asyncio.Semaphore, topic: Hashable, job: Callable[..., T], *arguments: Any
+    ) -> T:
+        await places.acquire()
+        self._jobs.add(task := asyncio.create_task(self._attempt(topic, job, *arguments)))
+        task.add_done_callback(partial(self._finished, places))
+        return await asyncio.shield(task)
 
     def close(self) -> None:
         for task in filter(None, (*self._jobs, self._warming)):
@@ -138,9 +150,9 @@ class ProcessPool:
         while self._workers:
             self._workers.pop().end()
 
-    def _finished(self, task: "asyncio.Task[Any]") -> None:
+    def _finished(self, places: asyncio.Semaphore, task: "asyncio.Task[Any]") -> None:
         self._jobs.discard(task)
-        self._places.release()
+        places.release()
         if not task.cancelled():
             task.exception()
 

@@ -6,16 +6,16 @@ The caches' sizes and the other limits are judgements, which trade memory agains
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from functools import partial
-from pathlib import Path
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 from cachetools import TTLCache
+from msgspec import msgpack
 
 from fedeffect.coordinator.async_cache import AsyncCache
-from fedeffect.coordinator.compute import jobs
+from fedeffect.coordinator.compute import holding, jobs
 from fedeffect.coordinator.compute.interface import (
     ComputeError,
     EncodedStep,
@@ -28,12 +28,11 @@ from fedeffect.coordinator.state import packs
 from fedeffect.coordinator.state.records import Round
 from fedeffect.disclosure.sealing.batches import Batch
 from fedeffect.disclosure.sealing.envelopes import Addressee
-from fedeffect.disclosure.sealing.shares import Refused, Shares, Wanted, give
+from fedeffect.disclosure.sealing.shares import Shares, Wanted
 from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.ledger import Ledger, Unavailable
 from fedeffect.messages.protocol import BadSummary, NonContributor
-from fedeffect.messages.sections import sections_of
-from fedeffect.messages.summaries import check_summary, covered, most_summary_bytes, sealed_layout
+from fedeffect.messages.summaries import check_summary, covered, most_summary_bytes
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import Question, StudyError
 from fedeffect.support.faults import is_inherent
@@ -50,8 +49,6 @@ SIZES_CACHED = 10_000
 DEATHS_IN_A_ROW, DEATHS_REMEMBERED_S = 5, 3600.0
 """Once so many workers have died at one job, a lone coordinator fails the study, rather than try for ever."""
 ANALYSTS_AT_ONCE = 4
-QUICK_CHECK_BYTES = 64 << 10
-"""A summary this small is checked in about a millisecond, and a trip to a thread would cost as much."""
 
 
 class Workers:
@@ -104,18 +101,21 @@ class Workers:
         return await self._on_round(jobs.sealed_sites, round, summaries)
 
     async def shares(self, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
-        """Runs in a thread, since another coordinator's study must not queue behind this one's planner."""
-        request = await self._request(wanted.scope.request)
-        return await asyncio.to_thread(_shares, request, wanted, fixed, addressee)
+        """Another coordinator's study must not queue behind this one's planner."""
+        asked, request = msgpack.encode((wanted, fixed)), wanted.scope.request
+
+        async def attempt(checked: bool) -> Shares:
+            path = (await self._ledger.file_paths([request], checked=checked))[request]
+            async with self._turn(request):
+                return await self._pool.run_urgently(holding.shares, path, asked, addressee, topic=request)
+
+        return await _checking_if_need_be(attempt)
 
     async def impossible_sites(self, round: Round, summaries: Summaries, probes: str) -> list[str]:
-        return await self._on_round(jobs.impossible, round, summaries, await self._path(probes))
+        return await self._on_round(jobs.impossible, round, summaries, [probes])
 
     async def next(self, round: Round, summaries: Summaries, opening: str | None) -> EncodedStep:
-        async def plan() -> EncodedStep:
-            opened, memo = await asyncio.gather(self._path(opening), self._path(round.memo))
-            return await self._on_round(jobs.following, round, summaries, opened, round, memo)
-
+        plan = partial(self._on_round, jobs.following, round, summaries, [opening, round.memo], round)
         return await self._plans.get(sha256(canonical_json([round, summaries, opening])), plan)
 
     async def combine(
@@ -125,25 +125,19 @@ class Workers:
         non_contributors: Sequence[NonContributor],
         opening: str | None,
     ) -> bytes:
-        async def estimate() -> bytes:
-            opened = await self._path(opening)
-            return await self._on_round(jobs.estimate, round, summaries, opened, non_contributors)
-
-        return await self._estimates.get(
-            sha256(canonical_json([round.request, summaries, non_contributors, opening])), estimate
-        )
+        key = sha256(canonical_json([round.request, summaries, non_contributors, opening]))
+        estimate = partial(self._on_round, jobs.estimate, round, summaries, [opening], non_contributors)
+        return await self._estimates.get(key, estimate)
 
     async def misfits(
         self, round: Round, summaries: Summaries, opening: str | None, estimate: bytes, missed: Sequence[str]
     ) -> list[str]:
-        return await self._on_round(
-            jobs.misfits, round, summaries, await self._path(opening), estimate, missed
-        )
+        return await self._on_round(jobs.misfits, round, summaries, [opening], estimate, missed)
 
     async def count(
         self, round: Round, summaries: Summaries, opening: str | None
     ) -> tuple[dict[str, Any], Any]:
-        return await self._on_round(jobs.count, round, summaries, await self._path(opening))
+        return await self._on_round(jobs.count, round, summaries, [opening])
 
     async def summary_bytes(self, round: Round, site: str) -> int:
         """A request alone decides its summaries' shape, so the first site's size serves for all."""
@@ -156,32 +150,30 @@ class Workers:
     async def inspect(self, round: Round, site: str, summary: bytes | str) -> int | None:
         """Runs in this process, since it is quick, and an upload must not queue behind a planner."""
         request = await self._request(round.request)
-        content = summary if isinstance(summary, bytes) else await self._ledger.read_file(summary)
-        if len(content) <= QUICK_CHECK_BYTES:
-            return _inspect(round, request, site, content)
-        return await asyncio.to_thread(_inspect, round, request, site, content)
+        if isinstance(summary, bytes):  # it is small, so a trip to a thread would cost more than its check
+            return _inspect(round, request, site, summary)
+        return await asyncio.to_thread(_inspect, round, request, site, await self._ledger.read_file(summary))
 
-    async def _on_round(self, job: Callable[..., T], round: Round, summaries: Summaries, *others: Any) -> T:
-        """A round's jobs take turns, so that one worker can do them all.
+    async def _on_round(
+        self,
+        job: Callable[..., T],
+        round: Round,
+        summaries: Summaries,
+        files: Sequence[str | None] = (),
+        *others: Any,
+    ) -> T:
+        async def attempt(checked: bool) -> T:
+            found = await self._ledger.file_paths([round.request, *filter(None, files)], checked=checked)
+            extents = await packs.extents(self._ledger, summaries, packs.located.get({}), checked=checked)
+            arguments = found[round.request], extents, *(file and found[file] for file in files), *others
+            async with self._turn(round.request):
+                return await self._run(job, *arguments, topic=round.request)
 
-        That checks each summary as it reads it. So their files are checked, and repaired, only if it fails.
-        """
+        return await _checking_if_need_be(attempt)
 
-        async def attempt(*, checked: bool) -> T:
-            request = await self._ledger.file_path(round.request)
-            paths = await packs.extents(self._ledger, summaries, packs.located.get({}), checked=checked)
-            async with self._turns.setdefault(round.request, asyncio.Lock()):
-                return await self._run(job, request, paths, *others, topic=round.request)
-
-        try:
-            return await attempt(checked=False)
-        except Unavailable as error:
-            if not isinstance(error.__cause__, OSError):
-                raise
-        return await attempt(checked=True)
-
-    async def _path(self, digest: str | None) -> Path | None:
-        return await self._ledger.file_path(digest) if digest else None
+    def _turn(self, request: str) -> asyncio.Lock:
+        """A round's jobs take turns, so that one worker can do them all."""
+        return self._turns.setdefault(request, asyncio.Lock())
 
     async def _request(self, digest: str) -> Message:
         async def read() -> tuple[Message, int]:
@@ -210,12 +202,14 @@ class Workers:
             raise Unavailable(f"a worker could not finish: {error!r}") from error
 
 
-def _shares(request: Message, wanted: Wanted, fixed: Sequence[Batch], addressee: Addressee) -> Shares:
-    sections, place = sections_of(request), wanted.scope.section
-    layout = sealed_layout(sections[place].request) if place < len(sections) else None
-    if layout is None:
-        raise Refused("This request asks for no sealed sums.")
-    return give(layout, fixed, wanted, addressee)
+async def _checking_if_need_be(attempt: Callable[[bool], Awaitable[T]]) -> T:
+    """A worker checks each file as it reads it. So the ledger checks and repairs them only if that fails."""
+    try:
+        return await attempt(False)
+    except Unavailable as error:
+        if not isinstance(error.__cause__, OSError):
+            raise
+    return await attempt(True)
 
 
 def _inspect(round: Round, request: Message, site: str, content: bytes) -> int | None:
