@@ -67,13 +67,41 @@ def one(job):
             for p in patches:
                 setattr(*p)
             away = eval("lambda k, r: " + c.get("away", "False"))
-            model, rounds = fit(sources, seed, away, Limits(mu=c.get("mu", 1)))
+            model, rounds = fit(
+                sources, seed, away, Limits(mu=c.get("mu", 1), further_noise=c.get("more", 1))
+            )
+            if seed < 18 and c.get("show"):
+                print(
+                    c["away"],
+                    list(model.heard.values())[:4],
+                    "nu %.2f" % np.median((model.errors[1] / model.errors[0]) ** 2),
+                    "k",
+                    model.errors.shape[1],
+                    "opt %.2f" % model.optimism,
+                    flush=True,
+                )
+            nu = (
+                float(np.mean((model.errors[1] / np.maximum(model.errors[0], 1)) ** 2))
+                if model.errors.size
+                else 0
+            )
+            if c.get("cap"):
+                model = replace(
+                    model,
+                    errors=np.rint(model.errors * [[1], [min(1, c["cap"] / (nu + 1e-9)) ** 0.5]]).astype(
+                        np.int16
+                    ),
+                )
+            if c.get("nomiss"):
+                model = replace(model, heard=dict.fromkeys(sources, 1.0))
+            if c.get("nonoise"):
+                model = replace(model, errors=model.errors * np.array([[1], [0]], np.int16))
             scored = [
                 O.with_own_steps(Scored.of(model, x), model, x, network.PROBLEM, s)
                 for s, x in sources.items()
             ]
             S = np.hstack([x.scores for x in scored]) / 512
-            out.append((*judge(w, risks, S[0], S[-1], *S[1:-1]), rounds))
+            out.append((*judge(w, risks, S[0], S[-1], *S[1:-1]), 10 * nu))
             for p in old:
                 setattr(*p)
     return out
