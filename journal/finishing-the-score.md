@@ -7,14 +7,14 @@ It follows [small OMOP studies](small-omop-studies.md), and replaces that entry'
 1. With 1,000 patients and many faint codes, 44% of the confounding was left, where 0.6.0 left 40% (W3).
 2. A site that left during the fit moved estimates by 0.17 standard errors.
 3. The totals told a coordinator about 7 of a usual patient, and the budget charged 2 (K6).
-4. Found on the way: **a few strong codes were overcorrected.** With ten among 3,200, in 8,000 patients, a secondary outcome's interval covered 6 times in 12.
+4. Found on the way: **a few strong codes were overcorrected.** With ten among 3,200, in 8,000 patients, a secondary outcome's interval covered 6 times in 12. Release 0.6.0 overcorrects by 17% in the test's world, the last commit by 15%, and this one is out by 0.6%.
 
 They turned out to be one subject. The score corrects more than its own shrinkage only because each patient's arm has some leverage on her own score.
 If an outcome follows the true score, the bias is in proportion to H - S R / Q. H is the true score's variance, Q the fitted one's, S its covariance with the arm, and R with the truth.
 Noise raises Q and not S, so it undercorrects. A site that is counted twice raises S. So do chance columns, which is right if many faint codes confound, and wrong if none does.
 
 `paths/finishing-the-score/` has the scripts. Unless a table says otherwise, cells are from the sparse stage with true risks: the bias, and then the standard error, both in a trial's standard errors.
-Each has 16 draws, or 4 to 8 in the largest worlds, and a difference is good to about 0.1. The design was chosen on these worlds.
+Each has 16 draws, or 4 to 8 in the largest worlds, and a difference is good to about 0.1. The design was chosen on these worlds. The first trials and `faint_prior.patch` run on the commit before this change.
 
 | World | Its codes |
 |---|---|
@@ -54,7 +54,11 @@ The planner now follows each site's weight in that average, and the site makes u
 | Miss every round | -0.04 | 0.00 |
 
 They are good to 0.02 to 0.04. With noise, and three of eight sites leaving, the move was 0.1 or less in few at 8,000 and hard at 20,000, unless they left after one step (0.5 in few).
-**It is still -0.8 in harsh with eight sites of 200.** I think the prior overstates the noise that a damped descent lets through, and lowered its multiple from 1.25 to 1 without measuring that cell again.
+**In harsh with eight sites of 200, it is now -1.2, where it was nil** (W83). The bias goes from 0.15 to -1.02 and the standard error from 1.27 to 1.54, where both ends were 0.7 and 1.25 before.
+With next to no noise that move is 0.1, so the weights are right and the prior's noise is too large. The remaining sites' noise is then as large as the sampling error, and a damped descent lets less of it through than the planner counts.
+`last_step.patch` leaves out the last round's noise, which never reaches the coefficients. That takes the move to -0.8, and the bias with no absence from 0.13 to 0.27. It was found after this release's requests were fixed.
+A cap on the prior mends it too (-0.2), but undoes the gain where a small hospital has raised its noise: at four times the noise, harsh at 4,000 has a bias of 0.4 with own steps, 2.5 with the cap and 4.0 with neither.
+The cure is probably to carry a known draw of noise through the descent, and so measure what comes out.
 
 Two wrong turns. The gradient's variance includes the sampling error of the missing rows, and using that as noise gave -1.3. And a change of the gradient was given the sampling error of its stride, which is five times its usual size, so a complete gradient was forgotten too soon.
 
@@ -72,7 +76,7 @@ The dense learner now also gets the score of the clear flags alone (2.5 standard
 | And the penalty's direction, instead | 0.47, 1.23 | -0.94, 1.32 | -0.84, 1.23 | -0.30, 1.24 | 0.10, 1.25 | 0.13, 1.37 | 0.33, 1.55 |
 | **Both** | 0.49, 1.25 | 0.19, 1.39 | 0.04, 1.25 | -0.60, 1.25 | 0.43, 1.26 | -0.75, 1.39 | 0.63, 1.52 |
 
-The first and last rows share their draws, and the others have other draws. No form is best everywhere. The last has the least worst case, and balances a strong confounder exactly, as a reader would expect.
+The first and last rows share their draws, and the others have other draws. All but the first had 1.5 times the old noise, and own steps a quarter longer than now. No form is best everywhere. The last has the least worst case, and balances a strong confounder exactly, as a reader would expect.
 It costs up to a tenth in width where there are many chance columns, since they are now fitted in full. Splitting by frequency as well added nothing.
 
 ## Faint codes
@@ -136,5 +140,6 @@ On 12 draws each of the benchmark's worlds `4`, `outside-small` and `outside`, w
 Those studies took 15 to 20% more processor time, in single runs on a busy machine. The dense learner has two more covariates.
 
 The correction for overfitting in small studies, by which `trim` judges, went from 0.27 to 0.45. That gave 86 patients in the tails for a true 92, 7 for 10 and 12 for 21, on eight draws each.
+The outside script `omop_trim_removes_too_few` now finds 1.13, 0.90 and 1.56 times the true count on seeds 1 to 3, and so **fails on the third,** which the old constant was tuned to pass.
 
 Censoring's models have the further noise and no own steps. Where 200 codes drive the treated arm's censoring in 4,000 patients, the bias was -0.026 before and is -0.028, each ±0.004. That is 1.4 standard errors, and the same two remedies should be tried there.

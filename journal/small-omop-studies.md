@@ -1,5 +1,7 @@
 # Small OMOP studies
 
+The refitting step [has since given way](finishing-the-score.md) to further slopes, and the charge is now true of a usual patient.
+
 ## The problem
 
 With 1,500 patients and 200 faint codes, the estimate was a standard error off (W3), and an allowance paid for that with twice the width. `trim` removed a tenth of those that it should (W55).
