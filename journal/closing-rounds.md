@@ -58,6 +58,20 @@ Dropping the pages of every connection's buffer would save 50 MiB for 900 connec
 **The benchmark has its own limit.** Its sites cost 250 to 340 core-seconds a study, and the busiest of 96 processes 4 to 5 s. So twelve machines allow about 800 studies an hour, whatever the coordinators do.
 Four cores cannot stand in: with few tables the copies prolong the fits, and with 1,000 a study takes 155 s.
 
+## On separate machines, again
+
+Commit `70eb0da0` had the lanes, the reading ahead and the quick submissions. It ran once, with 16 machines of sites, and **gained nothing**: 22 to 30 s a study, 199 an hour, and reads' p99 of 1,278 ms.
+The submissions took about 70 s, only two segments were slow, and memory levelled at 840 to 1,020 MiB. But a bulk copy between coordinators did 45 MB/s under load, so the one connection was at most a symptom.
+
+The main process is the limit. Its loop took 0.33 of a core when idle and 0.68 under the queue, its threads 0.2 more under the same GIL, and the host stole about a third to a half as much again.
+So half of what a loop can do goes on costs by the second. At that load a pass is long, and closing a round of 36 sites, which is many passes in turn, took 2 s for its usual 0.4. Our wrong guess was that a loop at 55% had room.
+
+| Found there | Change, which has not been measured there |
+|---|---|
+| Shares were about half of the busy threads' samples, in small NumPy calls that each pass the GIL back and forth | A worker gives them. It waits for no planner, so there may be two workers more than the setting |
+| Each job had its request, memo and opening hashed in a thread, and each answer over 64 KiB was checked in one | The worker's own check serves, and an answer that came in memory is checked at once |
+| A coordinator accepted 150 connections a study, and held up to 1,465 | We infer that these were analysts': one late ping sent all 16 of a caller's long polls to the next coordinator. A caller with many now bears a late ping for longer |
+
 ## Faults of disks
 
 `benchmarks.promises local --hosts` struck three coordinators 16 times in 190 s, with eight real sites: power cuts, stalls and full disks, at one coordinator and at all three.

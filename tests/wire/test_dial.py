@@ -225,6 +225,24 @@ async def test_calls_that_are_all_slow_stop_being_sent_twice(dial, monkeypatch):
     assert 12 < len(calls) < 22
 
 
+@pytest.mark.parametrize("wakes", [True, False])
+async def test_many_long_polls_outlast_a_late_ping_and_leave_a_silent_coordinator(dial, monkeypatch, wakes):
+    monkeypatch.setattr("fedeffect.wire.endpoint.DOUBLING_S", 100.0 if wakes else 0.1)
+    awake = asyncio.Event()
+
+    async def napping(request):
+        await awake.wait()
+        return web.Response(body=b"first")
+
+    dialler = await dial(napping, sound)
+    polls = asyncio.gather(*(dialler.fetch(routes.SHOW, None, {"wait_s": 600}, study="s") for _ in range(16)))
+    if wakes:
+        await dialler._endpoints[0]._silent.wait()
+        await asyncio.sleep(1)  # in which one call alone would have gone elsewhere
+        awake.set()
+    assert {*await polls} == {b"first" if wakes else b"whole"}
+
+
 async def test_a_refusal_is_final(dial):
     dialler = await dial(says_no, says_no)
     with pytest.raises(Rejected, match="no such study") as refusal:

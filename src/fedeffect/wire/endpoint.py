@@ -47,6 +47,9 @@ CONNECT_S = (10.0, 80.0)
 queue of handshakes would only ever reach those whose callers had already left."""
 QUIET_S = 1.5
 """A stream that is silent for so long, while its home answers pings, has been dropped on the way."""
+FEW_POLLS, DOUBLING_S = 4, 0.5
+"""Each long poll that fails over costs a handshake. So a caller with more bears a late ping this much longer
+for each doubling of their number (journal/closing-rounds.md)."""
 _UNKNOWN_ISSUER = (18, 19, 20, 21)  # OpenSSL's codes
 _CLOSED = "not running, or its port is closed"
 _FOREIGN = ". It is another network's, or a proxy or firewall intercepts TLS and must exempt this address"
@@ -106,7 +109,7 @@ class Endpoint:
         self._clock = asyncio.get_running_loop().time
         self._connect_s = CONNECT_S[0]
         self._slowness_s = 0.0
-        self._sending_bytes = 0
+        self._sending_bytes = self._long_polls = 0
         self._ping: asyncio.Task[None] | None = None
         self._silent = asyncio.Event()
         self._stream: SiteEnd | None = None
@@ -226,7 +229,20 @@ class Endpoint:
 
     async def until_silent(self, *, suspicious: bool, every_s: float = 0.0) -> None:
         """Returns when a ping is late or fails. A recent answer or pulse makes a ping needless."""
-        wait_s = 0.0 if suspicious else max(self.beat_s, every_s)
+        self._long_polls += bool(every_s)
+        try:
+            while True:
+                await self._until_late(0.0 if suspicious else max(self.beat_s, every_s), every_s)
+                if not every_s or self._long_polls <= FEW_POLLS or self.is_slow:
+                    return
+                late_at = self._clock()
+                await asyncio.sleep(DOUBLING_S * math.log2(self._long_polls / FEW_POLLS))
+                if self._heard_at < late_at:
+                    return
+        finally:
+            self._long_polls -= bool(every_s)
+
+    async def _until_late(self, wait_s: float, every_s: float) -> None:
         while True:
             with suppress(TimeoutError):
                 async with asyncio.timeout(wait_s):
