@@ -122,6 +122,24 @@ def test_gossip_repeats_no_sighting_unless_asked_afresh(simulated):
         assert sorted(first.sightings) == sorted(afresh.sightings) == sorted(net.sites)
 
 
+def test_a_sighting_is_passed_on_only_to_a_coordinator_that_does_not_hear_every_other(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(3))
+        for site, name in zip(net.sites.values(), "abc", strict=True):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        first, second = (net.world.machines[name].run.coordinator for name in "ab")
+        before = await second.gossip.news(Ask())
+        await asyncio.sleep(3)
+        news = await second.gossip.news(Ask(before.run, sighted=before.sighted, relayed=False))
+        assert [*news.sightings] == ["s01"]
+        net.world.network.cut.add(("a", "c"))
+        for _ in range(40):
+            await asyncio.sleep(0.25)
+            assert first.components.presence.is_online("s02", now())
+
+
 def test_sites_whose_calls_queue_before_a_coordinator_sees_them_are_not_offline(simulated):
     @simulated
     async def _(net):

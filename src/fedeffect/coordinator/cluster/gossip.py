@@ -51,6 +51,8 @@ class Ask(Request[News], frozen=True):
     position: int = 0
     sightings: bool = True
     sighted: int = 0
+    relayed: bool = True
+    """Whether it wants the sightings that others made, since it does not hear them all."""
 
 
 class Gossip:
@@ -126,7 +128,7 @@ class Gossip:
             tuple(self.busy),
             frozenset(self.alive()),
             entries,
-            presence.sightings(sighted, now()) if ask.sightings else {},
+            presence.sightings(sighted, now(), relayed=ask.relayed) if ask.sightings else {},
             self.health_monitor.report(),
             presence.account(now()) if ask.sightings else None,
             presence.position if ask.sightings else sighted,
@@ -137,7 +139,8 @@ class Gossip:
         run, position, sighted, sighted_at = "", 0, 0, now() - BEAT_S
         while True:
             asked_at = now()
-            ask = Ask(run, position, asked_at - sighted_at >= BEAT_S, sighted)
+            hears_all = len(self.alive()) > len(self.others)
+            ask = Ask(run, position, asked_at - sighted_at >= BEAT_S, sighted, relayed=not hears_all)
             try:
                 news = await self._mesh.ask(peer, ask, NEWS_S)
             except Unavailable as error:

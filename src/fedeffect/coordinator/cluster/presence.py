@@ -126,6 +126,8 @@ class Presence:
         """What a site's other machines last said, latest first."""
         self._order: dict[str, int] = {}
         """The position of each site's latest sighting, oldest first."""
+        self._own_order: dict[str, int] = {}
+        """The same for those that were made here."""
         self.position = 0
         self._answered: dict[str, float] = {}
         self._slow_at: dict[str, float] = {}
@@ -171,6 +173,8 @@ class Presence:
         queued = len(tasks["queued"])
         told = tasks["computing"], held, queued, poll.protocol, sending, stuck, poll.trouble, poll.node
         self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, number, held_for))
+        self._own_order.pop(site, None)
+        self._own_order[site] = self.position
 
     def is_overtaken(self, site: str, machine: str, number: int) -> bool:
         """Whether a later call of the same machine has been heard."""
@@ -247,9 +251,10 @@ class Presence:
         earlier_since, earlier_end = self._deaf
         self._deaf = (earlier_since if since <= earlier_end else since, now)
 
-    def sightings(self, after: int, now: float) -> Sightings:
-        """The sightings since an earlier `position`."""
-        fresh = takewhile(lambda site: self._order[site] > after, reversed(self._order))
+    def sightings(self, after: int, now: float, *, relayed: bool = True) -> Sightings:
+        """The sightings since an earlier `position`: those made here, and any `relayed` ones."""
+        order = self._order if relayed else self._own_order
+        fresh = takewhile(lambda site: order[site] > after, reversed(order))
         return {site: self._sighting(site, now) for site in fresh}
 
     def _sighting(self, site: str, now: float) -> tuple[float, Workload]:
@@ -259,7 +264,7 @@ class Presence:
     def merge(self, sightings: Mapping[str, tuple[float, Workload]], made_at: float) -> None:
         """Ages count back from the earliest that the news was made, so no echo freshens a sighting."""
         for site, (age_s, workload) in sightings.items():
-            self._merge(site, made_at - age_s, replace(workload, beside=()))
+            self._merge(site, made_at - age_s, replace(workload, beside=()) if workload.beside else workload)
             for other_s, other in workload.beside:
                 self._merge(site, made_at - other_s, other)
 
