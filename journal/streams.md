@@ -79,3 +79,26 @@ The second had streams and segments, and other changes to the rounds. It had nei
 Under the queue the loop's profile is flat: uvloop 29%, pushing work 17%, taking answers 8%, and nothing else over 7%.
 
 **Not explained.** Before those fixes, one run of the narrow link's test on a loaded machine also broke `absences_are_marked` and `coverage_is_honoured`: a result counted a site at 0 rows, and it holds 13. Nobody has traced that yet.
+
+## The idle loop, again
+
+The 0 rows, above, and the narrow link have [their own entry](narrow-links.md#a-site-that-was-absent-at-0-rows). These figures are of one coordinator's loop, with 300 toy sites, which poll as often in all as 1,000 do. Each is one run of 20 s, on a crowded machine.
+
+| | Cores |
+|---|--:|
+| Ten sites | 0.041 |
+| Before acknowledgements; with them | 0.112; 0.109 |
+| Polls held for 10 s, with a pulse and its acknowledgement each 1.1 s | 0.062 |
+| 2 and 16 sites' calls in a pass of the loop | 0.098; 0.095 |
+
+**Longer polls are the one large gain, and we did not keep them:** [the patch](paths/longer-idle-polls.patch). A site's [watch](witnessed-restores.md) lasts 5 s from its last reply.
+With polls of 8 s, too few sites might vouch for coordinators that had all restarted, and publishing would wait for an operator. A pulse could keep the watch only if the home had just read the ledger, and had nothing new to tell.
+That changes the argument for revocations, so it needs the decisions' simulator first.
+
+The rest of the profile is flat: writes to sockets 18%, working out tasks 12%, authorising 12%. Skipping the last two for a repeated poll could save a quarter, at the price of a second set of rules.
+
+Two things were changed.
+
+- **Each sighting reached a coordinator from both of its peers, and came back to its maker.** Now a coordinator that hears all the others is sent only their own, which is a third as many. We counted that, and did not time it.
+- **A busy loop passed for a slow disk.** A write was timed from the loop, and compared with the quickest coordinator's, which is the idle one. In 13 s of toy studies one coordinator's verdict changed about fifteen times, and often named two of the three.
+  Each change sent sites to another home, and studies to another driver. A disk must now be slow for 1.5 s, and beside the median. In a second run the verdict changed twice at most.

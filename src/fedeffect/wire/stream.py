@@ -85,16 +85,13 @@ class Pipe:
         self.sent_at = self.heard_at = self._clock()
         self.through_at = -math.inf
         """When the latest frame that the other end has read was sent."""
+        self.unread_since = math.inf
+        """When the oldest piece that it has not acknowledged was sent."""
         self.owed_since = math.inf
         """When the first frame since this end's last one came."""
         self._unread = deque[tuple[float, int]]()
         """The time and kind of each frame that it has not acknowledged."""
         self._read = self._acknowledged = 0
-
-    @property
-    def unread_since(self) -> float:
-        """When the oldest piece that the other end has not acknowledged was sent."""
-        return next((at for at, kind in self._unread if kind != PULSE), math.inf)
 
     async def send(self, message: Ask | Reply) -> None:
         """If this fails or is cancelled, close the socket."""
@@ -112,6 +109,8 @@ class Pipe:
             raise ConnectionError("the other end acknowledges nothing")
         self.sent_at, self.owed_since = self._clock(), math.inf
         self._unread.append((self.sent_at, kind))
+        if kind != PULSE:
+            self.unread_since = min(self.unread_since, self.sent_at)
         async with asyncio.timeout(self._stall_s):
             await self._socket.send_bytes(HEAD.pack(kind, self._read % _COUNTS) + piece)
 
@@ -124,6 +123,7 @@ class Pipe:
                     self.through_at, self._acknowledged = self._unread.popleft()[0], self._acknowledged + 1
             except (TypeError, struct.error, IndexError):
                 raise ConnectionError("the stream has closed, or a frame is not well formed") from None
+            self.unread_since = next((at for at, sent in self._unread if sent != PULSE), math.inf)
             self.heard_at, self._read = self._clock(), self._read + 1
             self.owed_since = min(self.owed_since, self.heard_at)
             self._on_frame(kind)
