@@ -14,6 +14,8 @@ STEADY_S = 2.0
 CUTS_OFF = ("cut", "cut-from-peers", "cut-one-way", "one-way-in", "one-way-out", "no-majority", "unplug")
 CUTS_OFF_CLIENTS = "proxy"
 """The readers of single coordinators do not use a member's web proxy, so they miss its outage."""
+STOPS_WRITES, WRITES = "full-disk-all", ("submit", "submit-series", "cancel", "close", "export")
+"""With every disk full, reads go on and nothing can be written."""
 MIN_CELL = 11
 INJECTION_S = 1.5
 """How long a logged fault may take to begin, or to be lifted."""
@@ -32,11 +34,11 @@ def clients_fail_over(record: Record) -> Iterator[str]:
     for call in sorted(record.calls, key=lambda call: call.end):
         if call.via and call.status == 200:
             answered[call.via].append(call.end)
-    cut_off = [each for each in record.episodes if each.kind == CUTS_OFF_CLIENTS]
     for call in record.calls:
         if call.via is None and call.status == NO_ANSWER and call.answer.error == "Unreachable":
             end = record.began.unix + call.end
-            if any(each.start < end < each.ended + STEADY_S for each in cut_off):
+            excuses = CUTS_OFF_CLIENTS, call.verb in WRITES and STOPS_WRITES
+            if any(e.kind in excuses and e.start < end < e.ended + STEADY_S for e in record.episodes):
                 continue
             for via, ends in answered.items():
                 during = ends[bisect.bisect(ends, call.start) : bisect.bisect(ends, call.end)]

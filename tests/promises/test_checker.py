@@ -416,6 +416,13 @@ def test_a_client_may_give_up_only_while_its_web_proxy_is_down():
     assert [is_blamed(9, 20), is_blamed(9, 15), is_blamed(20, 30)] == [False, True, True]
 
 
+@pytest.mark.parametrize(("verb", "ended"), [("cancel", 20), ("cancel", 15), ("show", 20)])
+def test_only_a_write_may_give_up_while_every_disk_is_full(verb, ended):
+    lines = change("gave up", verb=verb)(serve_throughout(sound()))
+    is_blamed = "clients_fail_over" in failed(add(Episode("full-disk-all", (), 9, ended, ended))(lines))
+    assert is_blamed == ((verb, ended) != ("cancel", 20))
+
+
 @pytest.mark.parametrize(
     ("missed_first", "missed_again", "sites", "logged", "is_sound"),
     [

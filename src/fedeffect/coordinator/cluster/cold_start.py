@@ -6,6 +6,7 @@ one that was away knows nothing. So it takes a site that kept watch, or most sit
 every site, or an operator. journal/reboots-with-a-site-down.md weighs these.
 """
 
+import math
 from collections.abc import Collection
 from contextlib import suppress
 
@@ -45,6 +46,10 @@ class ColdStart:
         self._settled = fork
         self._callers.clear()
         return False
+
+    def hearing_left_s(self) -> float:
+        """Once most sites have vouched: how long it still waits for the rest."""
+        return max(self._vouched_at.get(self._ledger.fork, -math.inf) + HEARING_S - now(), 0.0)
 
     def _is_confirmed_by(self, caller: Identity, is_marked: bool) -> bool:
         if caller.role == "site":

@@ -1,5 +1,6 @@
 """Every call passes here. After TLS, this checks its certificate's enrolment, role, revocation and expiry."""
 
+import asyncio
 import logging
 import re
 import time
@@ -196,6 +197,7 @@ class Authoriser:
         if route in _UNMARKED or not await self._cold_start.is_in_doubt(call.caller, is_marked=is_marked):
             return await handler(call)
         if route in _LASTING:
+            await asyncio.sleep(self._cold_start.hearing_left_s())  # or its caller would give up meanwhile
             raise Unavailable(UNCONFIRMED)
         try:
             return await handler(call)
