@@ -153,3 +153,8 @@ This is commit `a756f3ee`, one run of each. We stopped the screen after 14 minut
 
 - **The screen is the largest site's queue, on a machine that is mostly idle.** That site used 1.5 of its eight cores, and computed each pair's Profile for about 43 s. It has 15 s a pair if the screen is to end in an hour. We had expected the links to be the limit.
 - **The flat week's tail is as long as in 0.5.0, and its median is worse,** at 57 s for 12.5. Virtual time had not shown that either. All 85 bundles audited, 83 intervals held the truth, and none of 271,966 reads was stale or wrong. One healthy site was absent from one first version.
+
+## The figures of 0.7.0
+
+The store, the sites' queues, the streams and the closing of rounds have all changed since those runs. Which of the round's goals for separate machines are now met, over whole hours, and where has the bottleneck gone?
+That needs the same networks: 14 machines for the OMOP hour, 14 for the screen, 12 for the flat week, and 20 or 22 for 1,000 sites with three or five coordinators.
