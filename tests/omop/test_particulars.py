@@ -4,6 +4,7 @@ import random
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
@@ -22,6 +23,7 @@ from tests.omop import records as cdm
 
 WHITE, BLACK, ASIAN, CHINESE, HISPANIC, OTHER = 8527, 8516, 8515, 38003579, 38003563, 8522
 HOSPICE, HOME_HOSPICE, REHABILITATION = 8546, 8547, 8920
+RETIRED = 901
 TAKES = (cdm.TARGET, 0, 30)
 TO_HOSPICE = {"include": [cdm.ADMISSION], "discharged_to": [HOSPICE]}
 OF_BLEEDING = {"death": True, "cause": "bleed"}
@@ -105,6 +107,34 @@ def test_a_site_that_never_fills_the_field_is_not_read_as_having_no_events(outco
     assert ("blank results", "end") in {
         (each.reason, each.concept_set) for each in table.provenance.doubts if each.could_matter
     }
+
+
+@pytest.mark.parametrize(("outcome", "standard"), [(TO_HOSPICE, HOME_HOSPICE), (OF_BLEEDING, cdm.GUT_BLEED)])
+def test_a_retired_destination_or_cause_counts_as_what_it_maps_to(outcome, standard, tmp_path):
+    made = database().patient(9, TAKES, (cdm.BLEED, 5))
+    for person, concept in enumerate([standard, RETIRED, RETIRED + 1]):
+        made.patient(person, TAKES, (cdm.ADMISSION, 3, 20, concept)).rows["death"].append(
+            (person, 20, concept)
+        )
+    made.rows["concept"] += [(each, "Retired", "Other", None) for each in (RETIRED, RETIRED + 1)]
+    folder = made.write(tmp_path / "cdm")
+    maps = {"concept_id_1": [RETIRED, RETIRED + 1], "concept_id_2": [standard, REHABILITATION]}
+    maps["relationship_id"] = ["Maps to"] * 2
+    pq.write_table(pa.table(maps), folder / "concept_relationship.parquet")
+    table = cdm.compiled(folder, tmp_path, cdm.study(outcome="end", concepts={"end": outcome}))
+    assert [cdm.values(table, person, "end")[0] for person in range(3)] == [1, 1, 0]
+    assert "results that may be lost" not in {each.reason for each in table.provenance.doubts}
+
+
+@pytest.mark.parametrize("cause", [0, None, RETIRED])
+def test_deaths_whose_cause_is_blank_or_maps_to_nothing_give_a_warning(cause, tmp_path):
+    made = database().patient(999, TAKES, (cdm.BLEED, 5))
+    for person in range(200):
+        made.patient(person, TAKES).rows["death"].append((person, 50, cdm.GUT_BLEED if person % 5 else cause))
+    table = cdm.compiled(made, tmp_path, cdm.study(outcome="end", concepts={"end": OF_BLEEDING}))
+    assert [(each.reason, each.patients) for each in table.provenance.doubts if each.could_matter] == [
+        ("results that may be lost", 40)
+    ]
 
 
 def test_the_charlson_index_counts_the_worst_grade_of_each_disease(tmp_path):

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.codesets import cdm_table, fetch_stored
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.standard import with_retired
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.study.omop.criteria.base import Read, Table
 from fedeffect.study.omop.definitions import Definitions, is_helper
@@ -41,6 +42,10 @@ class SiteScope:
     def members(self, name: str) -> str:
         table = "codesets" if is_helper(name) else "members"
         return f"(SELECT concept FROM {table} WHERE place = {self.places[name]})"
+
+    def causes(self, name: str) -> str:
+        stored = f"SELECT DISTINCT cause FROM {self.records('death', '', False)} WHERE cause <> 0"
+        return with_retired(self._tables, f"FROM {self.members(name)}", stored)
 
     def people(self) -> str:
         return self._once(

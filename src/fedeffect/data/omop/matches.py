@@ -18,7 +18,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.episodes import EPISODE, SiteScope, site_scope
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.manifest import Problem, Unusable
-from fedeffect.data.omop.standard import records_of
+from fedeffect.data.omop.standard import records_of, with_retired
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.criteria.base import query_of
@@ -138,7 +138,7 @@ def _add(
         rows = records_of(tables, domain, Among("concept", "SELECT concept FROM sought"), people, fields=read)
         rows = f"(FROM {rows} JOIN sought USING (concept))"
         if discharges and domain == "visit":
-            rows = _as_discharges(rows, discharges)
+            rows = _as_discharges(tables, rows, discharges)
         last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
         result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
         position = _POSITION if domain == "condition" and is_ranked else "NULL"
@@ -170,9 +170,13 @@ def _add(
     engine.run("DROP TABLE found; DROP TABLE sought")
 
 
-def _as_discharges(visits: str, destinations: Mapping[str, list[int]]) -> str:
+def _as_discharges(tables: Tables, visits: str, destinations: Mapping[str, list[int]]) -> str:
     """Where a condition on `place` holds, a visit needs one of its destinations, and starts as it ends."""
-    is_met = " AND ".join(f"(NOT {own} OR {DESTINATION} IN {ids})" for own, ids in destinations.items())
+    stored = f"SELECT DISTINCT {DESTINATION} FROM {visits} WHERE {DESTINATION} <> 0"
+    is_met = " AND ".join(
+        f"(NOT {own} OR {DESTINATION} IN {with_retired(tables, f'SELECT unnest({ids})', stored)})"
+        for own, ids in destinations.items()
+    )
     ended = f"CASE WHEN last_day >= day AND last_day <> {cdm.UNREAD} THEN last_day END"
     day = f"if({' OR '.join(destinations)}, {ended}, day)"
     return f"(SELECT * REPLACE ({day} AS day) FROM {visits} WHERE {is_met})"

@@ -67,11 +67,24 @@ def count_blanks(engine: Engine, tables: Tables, design: Design, resolved: Resol
     for name in design.named:
         for part in sorted(design.with_settings([name])) if name in resolved.members else ():
             if design.concepts[part].cause:
-                yield Count("blank results", name, *_blank(engine, tables.read(cdm.DEATH), "cause"))
+                blank = _blank(engine, _readable_causes(tables), "cause")
+                yield from (Count(why, name, *blank) for why in ("blank results", "results that may be lost"))
             if design.concepts[part].discharged_to:
                 among = Among("concept", f"SELECT concept FROM members WHERE {in_sets(design, [part])}")
                 visits = records_of(tables, "visit", among, fields=["person", *cdm.DESTINATIONS])
                 yield Count("blank results", name, *_blank(engine, visits, DESTINATION), share=_ALL_BUT_FEW)
+
+
+def _readable_causes(tables: Tables) -> str:
+    """A cause that is not standard, and maps to nothing, is in no set. So it is as good as blank."""
+    deaths = tables.read(cdm.DEATH, fields=["person", "cause"])
+    if not tables.has(cdm.CONCEPT, "standard"):
+        return deaths
+    stored = f"SELECT DISTINCT cause FROM {deaths} WHERE cause <> 0"
+    described = tables.read(cdm.CONCEPT, Among("concept", stored), fields=["concept", "standard"])
+    placed = f"""(SELECT concept FROM {described} WHERE standard NOTNULL
+        UNION SELECT concept FROM {maps_to(tables, stored)})"""
+    return f"(SELECT person, if(cause IN {placed}, cause, 0) AS cause FROM {deaths})"
 
 
 def _blank(engine: Engine, rows: str, field: str) -> tuple[int, int]:

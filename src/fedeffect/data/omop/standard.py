@@ -100,3 +100,8 @@ def maps_to(tables: Tables, concepts: str) -> str:
         FROM {tables.read(cdm.RELATIONSHIP, Among("concept", concepts))}
         WHERE kind IN {cdm.MAPPINGS} AND withdrawn IS NULL AND other <> 0
         QUALIFY kind = max(kind) OVER (PARTITION BY concept))"""
+
+
+def with_retired(tables: Tables, concepts: str, stored: str) -> str:
+    """A subquery of the first query's concepts, and of those of the second that map to them."""
+    return f"({concepts} UNION SELECT concept FROM {maps_to(tables, stored)} WHERE standard IN ({concepts}))"

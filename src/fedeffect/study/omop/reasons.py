@@ -44,7 +44,8 @@ REASONS: dict[str, Reason] = {
         0.25,
     ),
     "results that may be lost": Reason(
-        "many patients have only tests with no value_as_concept_id", stops="never"
+        "many patients have only tests with no value_as_concept_id, or a death with no standard cause",
+        stops="never",
     ),
     "blank values": Reason(
         "many patients have only records with no value_as_number", 0.25, stops="if it selects"

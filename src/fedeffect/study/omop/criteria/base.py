@@ -65,6 +65,9 @@ class Scope(Protocol):
 
     def members(self, name: str) -> str: ...
 
+    def causes(self, name: str) -> str:
+        """A set's concepts, and the retired causes of death that map to them."""
+
     def people(self) -> str:
         """One row for each `person`, with the `sex` and the year in which she was `born`."""
 

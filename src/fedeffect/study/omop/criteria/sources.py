@@ -49,7 +49,7 @@ class Deaths(Criterion, frozen=True):
     """A named set, among whose concepts any of her records of death must have its cause. Empty for any."""
 
     def query(self, rows: str, scope: Scope) -> str:
-        has_cause = f"bool_or(cause IN (FROM {scope.members(self.cause)}))" if self.cause else "true"
+        has_cause = f"bool_or(cause IN (FROM {scope.causes(self.cause)}))" if self.cause else "true"
         return whole(
             f"""SELECT person, min(day) AS day, min(day) AS last_day FROM {scope.records("death", "", False)}
             WHERE day NOTNULL GROUP BY person HAVING {has_cause}"""
