@@ -289,17 +289,18 @@ class ToySite(Caller):
             self._streamed(routes.POLL, encode(poll)) or (lambda c: c.sites.poll(self.name, poll)), 2.3
         )
 
-    def _activity(self, task):
-        state = "held" if self.holds else self._state if key_of(task) == self._computing else "queued"
+    def _activity(self, key):
+        state = "held" if self.holds else self._state if key == self._computing else "queued"
         seconds = coarse_s(self._computed_s) if state == "computing" else 0.0
-        return site_api.Activity(study=task.study, round=task.round, state=state, computed_s=seconds)
+        return site_api.Activity(study=key.study, round=key.number, state=state, computed_s=seconds)
 
     async def _poll(self):
         cursor = ""
         while True:
-            work = await self.work(
-                site_api.Poll(cursor=cursor, activity=tuple(map(self._activity, self.tasks)))
-            )
+            # As a real site does, it also tells of a task whose round has closed and which it still computes.
+            closed = [self._computing] if self._computing not in (None, *map(key_of, self.tasks)) else []
+            activity = tuple(map(self._activity, (*map(key_of, self.tasks), *closed)))
+            work = await self.work(site_api.Poll(cursor=cursor, activity=activity))
             cursor, asked_at = work.cursor, self.streams.asked_at
             self.tasks = tuple(
                 t for t in work.tasks if self._answered_at.get((t.study, t.round), -1) < asked_at

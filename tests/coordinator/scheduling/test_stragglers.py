@@ -256,13 +256,3 @@ def test_haste_keeps_no_site_out_of_score_or_of_another_study(simulated):
         assert not machine.run.coordinator.components.presence.is_slow("x", now())
         assert (await net.analyst.until(study)).missed_planning == ("away", "x")
         assert absent(await net.analyst.result(study, 1)) == ["away"]
-
-
-def test_score_is_spare_at_a_straggler_once_the_others_meet_the_rule(simulated):
-    @simulated(replicas=1)
-    async def _(net):
-        await net.start(FIVE | {"slow": {"rows": 1000, "took_s": 999}})
-        study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 60})
-        await net.analyst.until(study, lambda status: status.progress.step == "score", within_s=50)
-        await asyncio.sleep(3)
-        assert [(task.final, task.need) for task in net.sites["slow"].tasks] == [(True, "spare")]

@@ -238,11 +238,10 @@ class ActiveStudy:
         return len(self.answers) > len(self.counted)
 
     def _need_of(self, site: str) -> Need:
-        """A straggler's task is spare if its round will close without it."""
+        """A planning round will close without a straggler, unless it cannot."""
         assert self.stage.round is not None
         is_left = site in self.stragglers.left_behind and site not in self.stage.planned_for
-        will_close = self.need != "blocking" and (not self.stage.round.final or self.met_at < math.inf)
-        return "spare" if is_left and will_close else self.need
+        return "spare" if is_left and not self.stage.round.final and self.need != "blocking" else self.need
 
     def task(self, site: str, committee: str | None) -> Task:
         assert self.stage.round is not None
