@@ -81,11 +81,11 @@ def test_a_study_keeps_the_edition_that_it_began_with(sites, study, tmp_path):
         before = network.json("submit", study, "--wait")
         file.write_text("columns.unused.range = [0, 1]")
         assert [network.json("dictionary", "publish", file)["number"] for _ in range(2)] == [1, 1]
-        network.kill("north")
+        network.kill("st_marys")  # it has most of the patients, so no round closes until it is back
         waiting = network.json("submit", study)["study"]
         file.write_text("columns.age.range = [0, 50]")
         network.command("dictionary", "publish", file)
-        network.restart("north")
+        network.restart("st_marys")
         with Client(network.home) as analyst:
             analyst.wait(waiting, progress=False)
             assert network.json("show", waiting)["digest"] == before["digest"]
