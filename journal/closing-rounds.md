@@ -76,9 +76,19 @@ So half of what a loop can do goes on costs by the second. At that load a pass i
 
 `benchmarks.promises local --hosts` struck three coordinators 16 times in 190 s, with eight real sites: power cuts, stalls and full disks, at one coordinator and at all three.
 No check failed, over 9,418 calls and 28 audited bundles. The longest call was 1.9 s with one coordinator struck. With all struck, calls waited out the fault, and all served within 3.2 s of its end.
-Eight sites seldom share a segment, so this tests the path, and not its crowding.
+
+Five coordinators then had 23 faults, with killed and hung workers, one-way cuts and jumping clocks as well. Nothing was lost or wrong, but nine submissions gave up while reads were served.
+
+| Calls | Cause | Change |
+|--:|---|---|
+| 8 | After a silent power cut of all, most sites had vouched, and the rest had 10 s to call. A client's patience is also 10 s | The coordinator holds a write through that wait, and then has it sent again. A caller with 4 s of patience got its answer after 9.8 |
+| 1 | Every disk was full, so no write could succeed | The check was wrong for this new fault. It now excuses writes, and only those, while it lasts |
+
+The same run then passed every check, though it did not clearly meet the first case again. Eight sites seldom share a segment, so this tests the path, and not its crowding.
 
 All three coordinators of 1,000 light sites were killed once, behind 800 studies. The 975 running sites vouched for them, and rounds went on with no operator, 45 s after the ledger served. Real sites have vouched since 0.6.0; the light ones had not.
+
+With toy statistics and no queue, the memory of coordinators of 1,000 sites stayed at 396 to 453 MiB from the 20th study to the last, about the 115th. Nobody has run them for an hour.
 
 ## Not done
 
@@ -86,4 +96,5 @@ All three coordinators of 1,000 light sites were killed once, behind 800 studies
 |---|---|
 | 25 MB for a study | Score's summaries are over nine tenths of what is kept, and are masked. Only fewer sums can help, or [fewer copies](segments.md#not-done) |
 | Reads' p99 of 50 ms | A read takes about ten passes of two loops. During one study alone, a fifth of a loop's time was in passes of over 8 ms, spread over many functions. It needs a process for reads, or a far idler loop |
+| Streams in processes of their own | It is what the last run points to: seven of a coordinator's eight cores were idle. It was not begun |
 | One rule for noticing a rollback | There are two doubts, after a cold start and after a restore, and two kinds of evidence, marks and tallies. Members and ledgers hold both in stored forms, and a mark's counts fix which records are lasting. Merging them is a change of format and of what each outside case expects, and was not begun |
