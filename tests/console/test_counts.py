@@ -30,6 +30,10 @@ def test_the_smallest_detectable_effect_is_that_of_a_power_calculation():
     assert power.detectable(totals("survival", None)) is None
 
 
+def test_a_dry_run_says_that_it_counts_patients_with_events_since_one_may_have_many():
+    assert "400 patients with an event" in power.cohort_in_words(totals("survival", 400))
+
+
 def test_a_failed_survival_studys_page_gives_its_horizon():
     study = msgspec.to_builtins(parse_study(Question(horizon=123).document()))
     failed = Status(study="abcd", state="failed", reason="No site has enough patients.", closed=True)

@@ -63,3 +63,8 @@ def test_a_page_says_when_it_is_cut_short_and_a_report_never_is(monkeypatch):
 
 def test_a_choice_in_the_address_stays_text():
     assert "<img" not in pages.series_page(SCREEN, View(*['"><img src=x>'] * 4))
+
+
+def test_a_screen_of_few_arms_has_a_link_to_each_arms_estimates():
+    page = pages.series_page(SCREEN, View(sort="lowest"))
+    assert all(f"arm={arm}&amp;sort=lowest#choose" in page for arm in "abc")

@@ -13,6 +13,7 @@ from fedeffect.combining.estimate.omop import OmopSource
 from fedeffect.combining.totals.controls import Controls
 from fedeffect.console.form.values import to_document, to_texts
 from fedeffect.console.paper import patients
+from fedeffect.designs.words import words_of
 from fedeffect.study.model import Terms
 from fedeffect.study.omop import columns
 from fedeffect.study.parse import parse_study
@@ -108,3 +109,12 @@ def test_a_sound_label_that_holds_a_hospitals_name_is_shown():
     assert "lowest_risk" in words(
         estimate(), replace(TRIAL, subgroups={"lowest_risk": "age < 9"}), hide_names=True
     )
+
+
+@pytest.mark.parametrize("matching", [{}, {"strata": 5}])
+def test_the_methods_do_not_call_a_matched_or_stratified_risk_doubly_robust(matching):
+    study = parse_study(
+        {key: value for key, value in OMOP.items() if key != "estimand"} | {"matching": matching}
+    )
+    sentences = " ".join(words_of(study).estimation(estimate(), str))
+    assert "Aalen-Johansen" in sentences and "doubly robust" not in sentences

@@ -32,7 +32,7 @@ def cohort_in_words(totals: "Totals") -> str:
     """A dry run's arms, events and power, as sentences."""
     sentences = [f"{totals.treated:,} are treated and {totals.control:,} are controls."]
     if totals.events is not None:
-        sentences.append(f"The two arms together have about {plural(totals.events, 'event')}.")
+        sentences.append(f"The two arms have about {plural(totals.events, 'patient')} with an event.")
     elif totals.outcome_type != "continuous":
         sentences.append("The events are too few to show, or the patients without one are.")
     if least := detectable(totals):

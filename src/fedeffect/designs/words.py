@@ -85,7 +85,7 @@ class Words:
     def outcomes(self) -> Iterator[str]:
         if self.study.follow_up:
             yield (
-                "Cumulative incidence is from weighted Aalen-Johansen curves that end at the doubly robust "
+                "Cumulative incidence is from weighted Aalen-Johansen curves that end at the estimated "
                 "risk. The hazard ratio is marginal and cause-specific, from a weighted Cox model of the "
                 "treatment alone, with time grouped in intervals."
             )

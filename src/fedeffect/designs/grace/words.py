@@ -42,7 +42,7 @@ class Words(words.Words):
         )
         yield from self.outcomes()
         if self.study.follow_up:
-            yield "Its risk sets were weighted up for loss to follow-up, since the ratio changes over time."
+            yield "The Cox model's risk sets were weighted up for loss, since its ratio changes over time."
 
     def allowance(self) -> Iterator[str]:
         yield "The variance is by patient, and takes the weights as known."
