@@ -117,6 +117,17 @@ def test_a_version_says_that_a_site_held_the_study_unless_it_has_answered_since(
         assert reasons == {"b": rounds.HELD, "c": rounds.ABSENT}
 
 
+def test_a_dry_run_says_that_a_site_is_stuck(simulated):
+    @simulated
+    async def _(net):
+        await net.start(SITES | {"c": {"rows": 1}})
+        net.sites["c"].stop()
+        await net.sites["c"].work(site_api.Poll(trouble="disk_full"))
+        study = await net.analyst.submit("k", dry_run=True)
+        await net.analyst.until(study)
+        assert (await net.analyst.result(study))["sites"][2]["reason"] == rounds.STUCK
+
+
 def test_a_study_does_not_say_that_it_waits_for_a_site_that_has_withdrawn(simulated):
     @simulated
     async def _(net):

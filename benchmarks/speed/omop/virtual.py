@@ -55,7 +55,7 @@ SLICE_S, END_S = 0.25, 9000
 SHARED_PACE = 0.58  # of each of two tasks that compute at once
 SLOWEST_MACHINE = 1.8  # times the fastest's seconds. The largest site has it, as it had on real machines
 MEASURED_FLAT_ROWS = 1_060_000
-FLAT_STEPS = ("profile", "propose", *["fit"] * 10, "census", "score")
+FLAT_STEPS = ("profile", "propose", *["fit"] * 7, "census", "score")
 FLAT_STUDIES, FLAT_SCALE = 200, 0.2
 
 
@@ -106,19 +106,20 @@ def flat_hour(seed: int) -> Hour:
         Arrival(each.at_s, each.analyst, each.changes.get("coverage"), rows(studies[each.study].cohort))
         for each in flat.week(world, FLAT_STUDIES, 3600, 300, seed)
     ]
-    return Hour(people, arrivals, FLAT_STEPS, flat_cost_s, {"propose": 3}, 0.0, 0.25)
+    return Hour(people, arrivals, FLAT_STEPS, flat_cost_s, {"propose": 3}, 0.25, 0.3)
 
 
 def flat_cost_s(step: str, rows: int, people: int) -> float:
+    """From the logs of a week on separate machines. The budget's check stands for compiling."""
     size = rows / MEASURED_FLAT_ROWS
     return {
-        "compile": 0.05 + 0.3 * people / MEASURED_FLAT_ROWS,
+        "compile": 0.2 + 0.9 * people / MEASURED_FLAT_ROWS,
         "profile": 0.05 + 0.2 * size,
         "own steps": 0.0,
         "propose": 0.2 + 1.1 * min(rows / 3e5, 1),
-        "fit": 0.02 + 0.08 * min(rows / 3e5, 1),
-        "census": 0.05 + 0.25 * size,
-        "score": (0.3 + 4.6 * size) / 1.6,
+        "fit": 0.05 + 0.1 * min(rows / 3e5, 1),
+        "census": 0.1 + 0.2 * size,
+        "score": 0.3 + 2.4 * size,
     }[step]
 
 
@@ -413,7 +414,7 @@ def report(name: str, waits: list[Waited], goal_s: float) -> None:
 @click.command(help=__doc__)
 @click.argument("seeds", type=int, nargs=-1, required=True)
 @click.option("--flat", "is_flat", is_flag=True, help="An hour of 200 studies of 12M rows.")
-@click.option("--compiling", default=1.0, help="Multiplies the time that an OMOP cohort takes to compile.")
+@click.option("--compiling", default=0.12, help="An OMOP cohort's time to compile, over that in the logs.")
 @click.option("--misfit", default=0.5, help="Release 0.6.0 planned again from 0.05.")
 @click.option("--over", default=math.inf, help="List the studies that waited so long beyond their rule.")
 def main(seeds: tuple[int, ...], is_flat: bool, compiling: float, misfit: float, over: float) -> None:

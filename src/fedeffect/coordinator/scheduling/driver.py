@@ -164,10 +164,11 @@ class Driver:
 
     def _excuses(self, active: ActiveStudy) -> dict[str, str]:
         presence, task = self._components.presence, active.stragglers.pace.task
-        holding = {site for site in active.silent if task in presence.workload(site, task).held}
-        holding |= active.stragglers.holding
-        outdated = presence.outdated(active.silent, active.stage.format)
-        return dict.fromkeys(holding, rounds.HELD) | dict.fromkeys(outdated, rounds.OUTDATED)
+        doing = {site: presence.workload(site, task).doing(task) for site in active.silent}
+        doing |= dict.fromkeys(active.stragglers.holding, "held")
+        reasons = {"held": rounds.HELD} | ({"stuck": rounds.STUCK} if active.submitted.dry_run else {})
+        excuses = {site: reasons[each] for site, each in doing.items() if each in reasons}
+        return excuses | dict.fromkeys(presence.outdated(active.silent, active.stage.format), rounds.OUTDATED)
 
     def _advance(self, active: ActiveStudy, failure: str | None = None) -> Action:
         """The answers are fixed here, so they are exactly those that the rule was checked against."""

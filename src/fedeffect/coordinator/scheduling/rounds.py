@@ -36,6 +36,7 @@ judged. So could any that bring the sites up to this many."""
 ABSENT = "It had not answered when this version was published."
 OUTDATED = "It runs an older release of fedeffect, and can answer once it is upgraded."
 HELD = "It held the study until its hospital approves it, or accepts the coordinators."
+STUCK = "It is stuck until its hospital mends a fault. `fedeffect status` gives the cause."
 WITHDRAWN = "It has withdrawn from the network."
 REVISING = (
     "Late sites have answered, and the study's plan does not suit their patients. It is being planned again "
