@@ -22,8 +22,9 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.arrays import Whole, added_up, run_starts
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.history import MOST_CONCEPTS
-from fedeffect.data.omop.pages import NO_DAY, Stretch
+from fedeffect.data.omop.pages import NO_DAY
 from fedeffect.data.omop.standard import Calendar, day_of, maps_to
+from fedeffect.data.omop.stretches import Stretch
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import TableError
 from fedeffect.dictionary.fillers import filler_date

@@ -19,8 +19,9 @@ from fedeffect.data.omop import fields, pages
 from fedeffect.data.omop.arrays import Whole, pieces_of, run_starts, sorted_with_order
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.codings import Codings
-from fedeffect.data.omop.pages import CODE, Narrow, Stretch
+from fedeffect.data.omop.pages import CODE, Narrow
 from fedeffect.data.omop.store import Page
+from fedeffect.data.omop.stretches import Stretch
 from fedeffect.support import checkpoints
 
 RUN_ROWS = 1 << 20

@@ -15,8 +15,9 @@ from fedeffect.data.omop.arrays import Places, Whole, is_among, pieces_of, range
 from fedeffect.data.omop.cdm import CdmTable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
-from fedeffect.data.omop.pages import EVER, Excerpt, Stretch, has_text
+from fedeffect.data.omop.pages import EVER, has_text
 from fedeffect.data.omop.store import Page, Store
+from fedeffect.data.omop.stretches import Excerpt, Stretch, excerpt_of, matched
 
 PICKED_ROWS = 1 << 20
 """About so many are read and looked at together. With fewer, threads would wait for the interpreter."""
@@ -148,7 +149,7 @@ class Tables:
             for excerpt in self._excerpts_of(table, given, keys, needs_days):
                 places = own = np.arange(len(excerpt.keys))
                 if keys is not None:
-                    places, own = _matched(keys, excerpt.keys)
+                    places, own = matched(keys, excerpt.keys)
                 sizes = np.append(0, np.diff(excerpt.starts)[own].cumsum())
                 yield from ((excerpt, places[at], own[at]) for at in pieces_of(sizes, 2 * PICKED_ROWS))
 
@@ -190,9 +191,9 @@ class Tables:
 
         def read(own: list[Page]) -> Excerpt:
             if not (is_focused and ((path, id(own[0])) in self._excerpts or self._room > 0)):
-                return _excerpt(Stretch(path, own), keys, has_days)
+                return excerpt_of(Stretch(path, own), keys, has_days)
             if (excerpt := self._excerpts.get((path, id(own[0])))) is None:
-                excerpt = self._excerpts[path, id(own[0])] = _excerpt(Stretch(path, own), self._focus, True)
+                excerpt = self._excerpts[path, id(own[0])] = excerpt_of(Stretch(path, own), self._focus, True)
                 self._room -= sum(each.nbytes for each in excerpt[1:-1])
             return excerpt
 
@@ -291,26 +292,3 @@ def _stretches(table: CdmTable, given: list[Page], keys: Whole | None, share: fl
         found[-1].append(page)
         rows += shares[at] * page.rows + page.keys
     return found + [[page] for page in given if keys is None and not page.span]
-
-
-def _excerpt(stretch: Stretch, asked: Whole | None, has_days: bool) -> Excerpt:
-    keys, starts = stretch.keys()
-    origins, rows = starts, list[Whole]()
-    if asked is not None:
-        own = _matched(asked, keys)[1]
-        own = own[run_starts(own)]
-        keys, origins = keys[own], starts[own]
-        rows = [origins, starts[own + 1] - origins]
-        starts = np.append(0, rows[1].cumsum())
-    codes, _ = stretch.narrow(pages.CODE, *rows)
-    return Excerpt(stretch, keys, starts, origins, codes, *stretch.narrow("day" if has_days else "", *rows))
-
-
-def _matched(asked: Whole, keys: Whole) -> tuple[Whole, Whole]:
-    """The places of the keys that both have, in each."""
-    if not len(keys):
-        return keys, keys
-    places = np.arange(asked.searchsorted(keys[0]), asked.searchsorted(keys[-1], "right"))
-    own = keys.searchsorted(asked[places])
-    is_held = keys[own] == asked[places]
-    return places[is_held], own[is_held]
