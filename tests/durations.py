@@ -25,7 +25,7 @@ def pytest_addoption(parser):
 
 def pytest_ignore_collect(collection_path, config):
     name = collection_path.is_relative_to(config.rootpath) and collection_path.relative_to(config.rootpath)
-    return config.option.quick and SECONDS.get(str(name), 0) > QUICK_S or None
+    return (config.option.quick and SECONDS.get(str(name), 0) > QUICK_S) or None
 
 
 def pytest_collection_modifyitems(items):

@@ -18,7 +18,7 @@ from fedeffect.local.inprocess import run_study
 from fedeffect.messages.learner.sparse.request import Request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.sections import sections_of
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
@@ -211,7 +211,7 @@ def test_a_patient_moves_the_sums_as_one_however_many_her_days_and_arms(tmp_path
         hospital.forget(place := int(rows.query(kind).index[0]))
         after = sums(compiled(str(place)))
         moves, before = np.concatenate(after) - np.concatenate(before), after
-        assert np.abs(moves).max() <= FURTHEST
+        assert np.abs(moves).max() <= CLIP_FACTOR
 
 
 def test_the_hazard_ratio_does_not_depend_on_who_is_lost(tmp_path):

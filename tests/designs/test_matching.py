@@ -19,7 +19,7 @@ from fedeffect.exact.random import Stream
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import header_of, with_header
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
 from fedeffect.site.access.policy import ColumnRules, Policy
@@ -207,7 +207,7 @@ def test_one_patient_moves_the_sums_no_more_than_the_noise_and_the_budget_allow(
     tried = [*np.flatnonzero(treated)[:12].tolist(), *np.flatnonzero(~treated)[:12].tolist()]
     moved = (np.array([*map(sums, tried)]) - sums([])) / sealed_layout(run.request).noise_steps
     _, cost = noise_and_cost(run.request, run.summaries["site_0"], seals=True)
-    assert np.abs(moved).max() < FURTHEST
+    assert np.abs(moved).max() < CLIP_FACTOR
     assert np.square(moved).sum(axis=1).mean() < charged(header_of(run.request).question, cost).member
 
 
@@ -228,7 +228,7 @@ def test_a_patient_with_many_rows_displaces_only_a_few(tmp_path):
             * answers.answer(run.request, "site_0", table, Limits(), Workspace(tmp_path / str(sign))).sums
         )
     layout = sealed_layout(run.request)
-    assert np.abs(moved / layout.noise_steps)[layout.places["rows 0.0"]].max() <= FURTHEST
+    assert np.abs(moved / layout.noise_steps)[layout.places["rows 0.0"]].max() <= CLIP_FACTOR
 
 
 def test_a_site_refuses_a_request_whose_noise_has_no_room_for_the_ratio(tmp_path):

@@ -16,7 +16,7 @@ from fedeffect.messages.learner.sparse.request import Request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.history_balance import NAME as BALANCE
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.sections import sections_of
 from fedeffect.messages.summaries import covered, sealed_layout
 from fedeffect.site import answers
@@ -92,5 +92,7 @@ def test_a_patient_with_many_stays_moves_the_histories_and_the_score_as_one_pati
         for name in layout.places:
             move = (np.abs(after - before) / layout.noise_steps)[layout.places[name]]
             moves[name] = max(moves.get(name, 0), move.max())
-    assert max(moves[name] for name in ("cells", "patients", "gradient", BALANCE)) <= FURTHEST, moves
-    assert "table" in moves and max(moves.values()) <= 1.5 * FURTHEST, moves  # she also moves others' weights
+    assert max(moves[name] for name in ("cells", "patients", "gradient", BALANCE)) <= CLIP_FACTOR, moves
+    assert "table" in moves and max(moves.values()) <= 1.5 * CLIP_FACTOR, (
+        moves
+    )  # she also moves others' weights

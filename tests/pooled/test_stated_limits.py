@@ -82,7 +82,7 @@ def test_with_noise_its_interval_holds_the_mean_over_rows():
 def test_a_patient_at_the_stated_limit_moves_no_sum_too_far(tmp_path, monkeypatch):
     site = {name: values for name, values in sessions().items() if name[0] != "_"}
     request = Hospitals({"site_00": site}).run(STUDY | {"rows_per_patient": 100}).request
-    assert not header_of(request).totals.is_rehearsal
+    assert not header_of(request).totals.is_pilot
     fits, fit = [], paged_fit.fit_site
     monkeypatch.setattr(paged_fit, "fit_site", lambda *given: fits.append(fit(*given)) or fits[0])
     without = exact_sums(request, site, tmp_path / "without")

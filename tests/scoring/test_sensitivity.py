@@ -15,14 +15,14 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.request import Request
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of, with_header
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
 from tests.pooled.hospitals import BINARY, SURVIVAL, Hospitals, hospitals
 from tests.scoring.worlds import binary, plan_of, survival, vector_of
 
-MOST = 1.5 * FURTHEST
+MOST = 1.5 * CLIP_FACTOR
 """The limit is on her weighted residual. Her prediction can add a fifth to that, and the sum is squared."""
 
 
@@ -164,4 +164,4 @@ def test_a_request_cannot_lower_the_noise_of_a_round_of_fitting(scored, stage, u
     layout = Request(stage, 1, models, 1000, (), np.zeros((0, 0))).layout
     for part in layout.parts:
         if part.name in ("gradient", "curvature", "cell residuals", "cell information", "waves"):
-            assert 0.25 / models.dispersions[0] <= FURTHEST * np.min(part.noise) * (1 + 1e-9), part.name
+            assert 0.25 / models.dispersions[0] <= CLIP_FACTOR * np.min(part.noise) * (1 + 1e-9), part.name

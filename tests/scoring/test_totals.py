@@ -10,7 +10,7 @@ from statsmodels.duration.hazard_regression import PHReg
 
 from fedeffect.cohort.rows import Ending
 from fedeffect.messages.learner.regressions import tilt
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.scoring.further.hazard_sums import HazardSums
 from fedeffect.scoring.totals.censoring import Censoring
@@ -165,7 +165,7 @@ def test_no_patient_moves_an_outcomes_sum_by_more_than_its_limit():
     moved = np.abs(vectors[1] - vectors[0]) / layout.noise_steps
     for part in layout.parts:
         linear = moved[layout.places[part.name]][:4]
-        assert (linear <= FURTHEST * 1.01).all(), part.name
+        assert (linear <= CLIP_FACTOR * 1.01).all(), part.name
     assert moved.max() > 2
 
 

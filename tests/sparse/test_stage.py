@@ -18,7 +18,7 @@ from fedeffect.learner.site.sparse.own_steps import with_own_steps
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from tests.disclosure.totals import total_of
 from tests.sparse import network
 from tests.sparse.network import WINDOWS, World, sources_of
@@ -120,7 +120,7 @@ def test_a_patient_with_every_code_moves_no_columns_sums_far(tmp_path):
         )
         moved = (answer(request, after, "") - answer(request, before, "")) / request.layout.noise_steps
         for name in {"patients", "gradient", "change"} & set(request.layout.places):
-            assert np.linalg.norm(moved[request.layout.places[name]]) < 1.02 * FURTHEST
+            assert np.linalg.norm(moved[request.layout.places[name]]) < 1.02 * CLIP_FACTOR
 
 
 def test_codes_do_not_stand_in_for_a_dense_covariate(tmp_path):

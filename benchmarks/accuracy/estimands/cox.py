@@ -42,7 +42,7 @@ def gaps(rows):
             "time": time,
             "event": ended == Ending.EVENT,
             "treated": rows.treated,
-            "weight": given.evened(measure.heaviest).limited(measure.furthest).weights,
+            "weight": given.evened(measure.heaviest).limited(measure.clip_bound).weights,
         }
         fit = CoxPHFitter().fit(pd.DataFrame(table)[kept], "time", "event", weights_col="weight", robust=True)
         found = totals.course(measure).hazard_ratio()

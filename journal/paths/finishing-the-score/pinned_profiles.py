@@ -15,7 +15,7 @@ NOW = ProfileSums.for_traits
 
 def pinned(self, traits):
     read = [(t, self.reading.totals.plan.subgroups()[t.source]) for t in traits if t.column is None]
-    read = [(t, m) for t, m in read if m.whom.has_indicator]
+    read = [(t, m) for t, m in read if m.population_plan.has_indicator]
     if len(read) != 1:
         return NOW(self, traits)
     ((trait, measure),) = read

@@ -18,8 +18,8 @@ import uvloop
 
 from fedeffect import ledger
 from fedeffect.coordinator.cluster.address_book import AddressBook, check_certificate, ledger_config
+from fedeffect.coordinator.cluster.announcing import listen_first
 from fedeffect.coordinator.cluster.envelope_key import keep_fresh, key_pair_of
-from fedeffect.coordinator.cluster.herald import listen_first
 from fedeffect.coordinator.cluster.home_record import HomeRecord, ledger_folder, network_name
 from fedeffect.coordinator.cluster.kept_decisions import HomeDecisions
 from fedeffect.coordinator.cluster.machine_memory import MachineMemory

@@ -43,10 +43,10 @@ class Words:
         self.study = study
 
     def population(self) -> str:
-        return POPULATIONS[self.study.whom]
+        return POPULATIONS[self.study.resolved_estimand]
 
     def weights(self) -> str:
-        return WEIGHTS[self.study.whom]
+        return WEIGHTS[self.study.resolved_estimand]
 
     def protocol(self) -> Iterator[tuple[str, str]]:
         """Each sentence, after the part of a trial's protocol that it belongs to."""

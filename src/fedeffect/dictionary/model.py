@@ -46,7 +46,7 @@ class Entry(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknow
     checked: bool = False
     """Its values are right at every site, though they have the look of a fault."""
     at: dict[str, SiteNote] = {}
-    """By site. In a request, each site's name is replaced by its `site_mark`."""
+    """By site. In a request, each site's name is replaced by its `site_hash`."""
 
     @property
     def named_levels(self) -> frozenset[str]:

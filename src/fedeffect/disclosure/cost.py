@@ -206,8 +206,8 @@ class _Reading:
     def cost(self) -> Cost:
         rows = self._plan.rows_each
         measures = self._plan.measures()
-        whole = [each for each in measures if each.outcome == 0 and each.whom.subgroup is None]
-        subgroups = [each for each in measures if each.whom.subgroup is not None]
+        whole = [each for each in measures if each.outcome == 0 and each.population_plan.subgroup is None]
+        subgroups = [each for each in measures if each.population_plan.subgroup is not None]
         others = [each for each in measures if each.outcome]
 
         outcome = sum(map(self._outcome, whole))
@@ -289,7 +289,7 @@ class _Reading:
         return float(total(variances * np.square(self._plan.rows_each / self._noise["table"][0])).max())
 
     def _count(self, measure: Measure) -> float:
-        subgroup = measure.whom.subgroup
+        subgroup = measure.population_plan.subgroup
         if subgroup is None:
             return self._told("counts", 1.0, list(sealed.outcome_counts(self._plan, measure.outcome)))
         return self._told("counts", 1.0, list(sealed.subgroup_counts(subgroup)))

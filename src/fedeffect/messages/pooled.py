@@ -26,9 +26,9 @@ from fedeffect.messages.score.census import census_layout
 from fedeffect.messages.score.effect_features import UNIT, EffectFeatures
 from fedeffect.messages.score.effect_traits import traits_of
 from fedeffect.messages.score.history_balance import balance_part
+from fedeffect.messages.score.pilot import pilot_layout
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import score_layout, with_peaks
-from fedeffect.messages.score.swings import rehearsal_layout
 from fedeffect.messages.score.traits import traits_layout
 from fedeffect.messages.sealed import check_protection, protection_in
 from fedeffect.messages.sums import LARGEST, Layout, Total
@@ -122,8 +122,8 @@ def sums_layout(request: Message) -> Layout:
         return learner_request(request).layout
     if header.bridging:
         return sums_of(header.question).subgroups_layout(request)
-    if header.step == "census" and header.totals and header.totals.is_rehearsal:
-        return rehearsal_layout(header.totals)
+    if header.step == "census" and header.totals and header.totals.is_pilot:
+        return pilot_layout(header.totals)
     if header.step == "census":
         assert header.encoding is not None
         question = header.question

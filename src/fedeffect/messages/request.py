@@ -77,7 +77,7 @@ class Header(msgspec.Struct, frozen=True, omit_defaults=True):
     bridging: bool = False
     """In a Census: whether it takes only the design's sums for the subgroups."""
     totals: ScorePlan | None = None
-    """In Score, and in a Census that rehearses it: what fixes the totals' layout and their noise."""
+    """In Score, and in a Census that is its pilot: what fixes the totals' layout and their noise."""
     method: int = 1
     """In Score: the method by which the summaries are to be combined."""
     sections: Annotated[tuple[Varied, ...], msgspec.Meta(max_length=MOST_SECTIONS)] = ()

@@ -38,7 +38,7 @@ _MOST_SHARING_COLUMNS = 500
 
 def problem_in(header: Header) -> Problem:
     assert header.encoding is not None
-    return problem_of(modelled(header.question), header.encoding, header.question.whom)
+    return problem_of(modelled(header.question), header.encoding, header.question.resolved_estimand)
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.score.census import ROW_DOUBLINGS
-from fedeffect.messages.score.plan import Repeats, ScorePlan, Swing
+from fedeffect.messages.score.plan import Repeats, ScorePlan, SumKind
 from fedeffect.study.model import StudyError
 
 _ROOM = 2.0
@@ -44,7 +44,7 @@ def row_counts(filled: Floats, patients: float, counted_each: float) -> RowCount
 def with_room_for_rows(plan: ScorePlan, rows_per_patient: int) -> ScorePlan:
     """The plan of a study that states its limit. Every sum has room for so many rows that all pull one way.
 
-    The noise grows to match, and nothing is left for a rehearsal to find.
+    The noise grows to match, and nothing is left for a pilot round to find.
     """
     if rows_per_patient == 1:
         return plan
@@ -58,8 +58,8 @@ def with_room_for_rows(plan: ScorePlan, rows_per_patient: int) -> ScorePlan:
     plan = replace(plan, repeats=repeats)
     if not plan.has_frequent_patients:
         return plan
-    swings = tuple((max(each.room_for_rows, 1.0),) * 2 * len(Swing) for each in plan.measures())
-    return replace(plan, repeats=replace(repeats, swings=swings))
+    bounds = tuple((max(each.room_for_rows, 1.0),) * 2 * len(SumKind) for each in plan.measures())
+    return replace(plan, repeats=replace(repeats, sum_bounds=bounds))
 
 
 def _most_of(filled: Floats) -> float:

@@ -28,7 +28,7 @@ from fedeffect.messages.sections import Section, answered, joined_request
 from fedeffect.messages.sums import Total
 from fedeffect.planning.barred_subgroups import barred
 from fedeffect.planning.fitting import Fits, Indicators, problem_in
-from fedeffect.planning.rehearsed import rehearsed
+from fedeffect.planning.pilot import after_pilot
 from fedeffect.planning.score_plan import Counted, score_plan
 from fedeffect.planning.step import Step
 from fedeffect.planning.width import check_width
@@ -76,9 +76,9 @@ def advance(step: Step, summaries: Mapping[str, Message]) -> Step:
         return _scoring(design.with_subgroups(step.request, step.totals), memory)
     if header.totals:
         missed_rows = memory.counted_rows - _rows_in(step.totals, memory)
-        rehearsal = Counted(pooled.sums_layout(step.request), [each for each in step.totals if each.sums])
-        plan = rehearsed(
-            header.totals, rehearsal, is_whole=not are_many_rows(missed_rows, memory.counted_rows, 0.0)
+        pilot = Counted(pooled.sums_layout(step.request), [each for each in step.totals if each.sums])
+        plan = after_pilot(
+            header.totals, pilot, is_whole=not are_many_rows(missed_rows, memory.counted_rows, 0.0)
         )
         return _scoring(with_header(step.request, replace(header, totals=plan)), memory)
     for place, (request, its_summaries) in enumerate(answered(step.request, summaries)):
@@ -210,9 +210,9 @@ def _with_unnamed_values(header: Header) -> Header | None:
 
 
 def _scoring(request: Message, memory: _Memory) -> Step:
-    """The Score round, or its rehearsal if the plan needs one."""
+    """The Score round, or its pilot round if the plan needs one."""
     header = header_of(request)
-    if header.totals and header.totals.is_rehearsal:
+    if header.totals and header.totals.is_pilot:
         return Step(
             "census", with_header(request, replace(header, groups=())), memo=to_message(memory, _MEMO)
         )

@@ -85,14 +85,16 @@ def score_plan(
     (room,) = tidy([min(1 + (_RICHER - 1) * (1 - 1 / growth), _MOST_ROOM)])
 
     def population(
-        arms: Floats, subgroup: int | None = None, estimand: Estimand = question.whom
+        arms: Floats, subgroup: int | None = None, estimand: Estimand = question.resolved_estimand
     ) -> PopulationPlan:
         control, treated = tidy(np.maximum(arms, _LEAST_ROWS) * growth * rows_each / counted_each)
         return PopulationPlan((control, treated), estimand, subgroup)
 
     populations = [population(rows)]
     if question.design.has_other_estimands:
-        populations += [population(rows, estimand=each) for each in _RESTATED if each != question.whom]
+        populations += [
+            population(rows, estimand=each) for each in _RESTATED if each != question.resolved_estimand
+        ]
     populations += [population(arms, at) for at, arms in enumerate(counted.sums("subgroups"))]
     numbers = {at: number for number, its in enumerate(model_sets(question, indicators)) for at in its}
     for at in unadjusted_subgroups(question):
@@ -127,7 +129,9 @@ def score_plan(
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),
     )
-    if plan.has_frequent_patients:  # the rehearsal finds what room they need, beyond that of a usual patient
+    if (
+        plan.has_frequent_patients
+    ):  # the pilot round finds what room they need, beyond that of a usual patient
         plan = replace(plan, rows_each=tidy([counted_each])[0])
     if may_be_uneven(question, models):
         plan = _with_odds(plan, counted)
@@ -239,13 +243,13 @@ def _with_course(plan: ScorePlan, counted: Counted) -> ScorePlan:
 def _cuts(measure: Measure, counted: Counted, others: Floats) -> Cuts:
     if not measure.has_hazards:
         return USUAL_CUTS
-    if measure.whom.subgroup is None:
+    if measure.population_plan.subgroup is None:
         events, noise = total(counted.row("outcomes' events", measure.outcome), 1)
-        rows = (total(counted.patients) + counted.surely("further rows")[0]) * measure.what.recorded
+        rows = (total(counted.patients) + counted.surely("further rows")[0]) * measure.outcome_plan.recorded
     else:
-        events, noise = counted.row("subgroups' events", measure.whom.subgroup)
-        rows = total(counted.sums("subgroups")[measure.whom.subgroup])
-    others = others + measure.what.further_loss * np.diff(FINE_EDGES)
+        events, noise = counted.row("subgroups' events", measure.population_plan.subgroup)
+        rows = total(counted.sums("subgroups")[measure.population_plan.subgroup])
+    others = others + measure.outcome_plan.further_loss * np.diff(FINE_EDGES)
     return cuts_for(events, max(float(rows), _LEAST_ROWS), others, math.sqrt(noise.max()))
 
 

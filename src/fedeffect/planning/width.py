@@ -22,7 +22,7 @@ def check_least_width(question: Question, columns: AgreedColumns) -> None:
     encoding = Encoding(
         columns.described[:count], Outcome(), columns.described[count:], crowded=columns.crowded
     )
-    check_width(problem_of(modelled(question), encoding, question.whom), encoding)
+    check_width(problem_of(modelled(question), encoding, question.resolved_estimand), encoding)
 
 
 def check_width(problem: Problem, encoding: Encoding) -> None:

@@ -28,9 +28,9 @@ from fedeffect.site.loading.loader import Loader
 from fedeffect.site.loading.manifest import Manifest
 from fedeffect.site.release.gate import Gate
 from fedeffect.site.release.link import AlreadyRunning, open_gate
+from fedeffect.site.release.log_tail import LogTail
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import LogBroken, LogEntry, read_log
-from fedeffect.site.release.witness import Witness
 from fedeffect.site.tasks.pins import Pins
 from fedeffect.site.troubles import trouble_of
 from fedeffect.study.model import Question
@@ -117,7 +117,7 @@ def release_log(home: Path) -> list[LogEntry]:
     """Everything that has left the site, oldest first. Raises `LogBroken` if the log was edited or cut."""
     entries = list(read_log(log_file := _site(home).log_file))
     with suppress(DatabaseDamaged), _database(home) as database:
-        Witness(database).check(log_file)
+        LogTail(database).check(log_file)
     return entries
 
 

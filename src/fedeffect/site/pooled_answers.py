@@ -129,7 +129,7 @@ def answer(
 
         if header.step == "learn":
             return _learn(request, site, rows_to("count" if header.fits_others else "learn"), limits)
-        is_scored = header.step == "score" or (header.totals and header.totals.is_rehearsal)
+        is_scored = header.step == "score" or (header.totals and header.totals.is_pilot)
         cohort = rows_to("score" if is_scored else "count")
         encoded = cohort.encoded
         design = score_of(
@@ -184,7 +184,7 @@ def _opened(
         learned_from = as_shared
         if model and source:
             as_shared = scored = Scored.of(model, source)
-            problem = problem_of(for_models.question, header.encoding, header.question.whom)
+            problem = problem_of(for_models.question, header.encoding, header.question.resolved_estimand)
             learned_from = with_own_steps(scored, model, source, problem, site)
         yield _Rows(
             encoded,
@@ -271,11 +271,11 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
     for_subgroups = [_subgroup_models(each, design, weighting) for each in given_subgroups]
     for measure in asked.plan.subgroups():
         if measure.model_set is not None and not for_subgroups[measure.model_set]:
-            arrays["lacks"][measure.whom.subgroup] = 1
+            arrays["lacks"][measure.population_plan.subgroup] = 1
     lacks = arrays["lacks"].tolist()
     of_subgroups = design.subgroups_rescoring(asked.message, lacks)
     arrays["lacks"][:] = lacks
-    own_plan = None if asked.plan.is_rehearsal else asked.own_plan(Message({}, arrays))
+    own_plan = None if asked.plan.is_pilot else asked.own_plan(Message({}, arrays))
 
     rescoring = design.rescoring(request)
     cut = cut_counts(question, asked.encoding, table, cohort.workspace)
@@ -307,7 +307,7 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
         for_subgroups,
         of_subgroups,
     )
-    if asked.plan.is_rehearsal:
+    if asked.plan.is_pilot:
         return Draft(Message(), sums=vectors[0])
     if own_plan:
         arrays["own"] = vectors[1]

@@ -161,7 +161,7 @@ class Question(_Section, frozen=True, kw_only=True):
         return bool(self.entry and self.entry.episodes == "all")
 
     @property
-    def whom(self) -> Estimand:
+    def resolved_estimand(self) -> Estimand:
         return self.estimand or self.design.estimand
 
     def bounds_of(self, outcome: str) -> tuple[float, float] | None:

@@ -91,4 +91,4 @@ def modelled(question: Question) -> Question:
     alone = replace(
         question, secondary_outcomes=UNSET, secondary_bounds=UNSET, negative_controls=(), follow_up=follow_up
     )
-    return without_unused(replace(alone, estimand=question.whom))
+    return without_unused(replace(alone, estimand=question.resolved_estimand))

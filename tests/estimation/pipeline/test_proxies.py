@@ -19,7 +19,7 @@ from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
 from fedeffect.messages.pooled import sums_layout
 from fedeffect.messages.protocol import Limits
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.planning.planner import next_step
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
@@ -293,7 +293,7 @@ def test_the_noise_on_the_moments_hides_a_patient_with_outlandish_values(flags, 
             changed[name][row] = 1 - changed[name][row] if flags else 7
         moves = sent(changed) - usual
         for part in ("proxy gram", "proxy gap"):
-            assert 0 < np.linalg.norm(moves[layout.places[part]]) < 1.2 * FURTHEST
+            assert 0 < np.linalg.norm(moves[layout.places[part]]) < 1.2 * CLIP_FACTOR
 
 
 @pytest.mark.parametrize("factor", [None, -100])

@@ -69,7 +69,7 @@ class EncodedCohort:
         self.outcome, self._table = encoding.outcome, table
         self.coding = sha256(msgspec.msgpack.encode(note.encoder.adjustments)) + view
         """Names all that the site has changed in the network's encoding."""
-        self.models = problem_of(question, encoding, question.whom).models
+        self.models = problem_of(question, encoding, question.resolved_estimand).models
         self.question, self.limits = question, limits
         self._columns = columns = (
             packer.columns if packer else CovariateCodes(coders(note.encoder), table, workspace)

@@ -4,7 +4,7 @@ from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.table.cache import TableCache
 from fedeffect.cohort.table.declared import AsDeclared
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.request import Header
 from fedeffect.study.table import Table
 
@@ -21,7 +21,7 @@ class StudyTable(WithBlanks):
         miscoded: frozenset[str] = frozenset(),
     ) -> None:
         cache = TableCache.of(stored, workspace)
-        mark = site_mark(site)
+        mark = site_hash(site)
         declared = AsDeclared(stored, header.dictionary.at_site(mark).columns, mark, cache)
         super().__init__(declared, header.question, declared.table_cache, miscoded)
         self.stored = stored

@@ -25,7 +25,7 @@ from fedeffect.cohort.vetting import (
 from fedeffect.cohort.vetting.inquiry import Inquiry
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.exact.message import sha256
-from fedeffect.messages.cohort.conventions import Positive, site_mark
+from fedeffect.messages.cohort.conventions import Positive, site_hash
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
 from fedeffect.study.computing import typed
@@ -41,7 +41,7 @@ def vet(header: Header, table: Table, limits: Limits, store: WorkStore) -> Vette
     site, stored = (table.site, table.stored) if isinstance(table, StudyTable) else ("", table)
     inquiry = Inquiry(
         header.question,
-        header.dictionary.at_site(site_mark(site)),
+        header.dictionary.at_site(site_hash(site)),
         site,
         table,
         stored,

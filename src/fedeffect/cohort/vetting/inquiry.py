@@ -14,7 +14,7 @@ from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.disclosure.decisions import is_enough, patients_among
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.random import Keys
-from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.cohort.description import Description
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.codes import as_number
@@ -64,7 +64,7 @@ class Inquiry:
         return self.dictionary.entry(column)
 
     def is_checked_here(self, column: str) -> bool:
-        return self.entry(column).is_checked_at(site_mark(self.site))
+        return self.entry(column).is_checked_at(site_hash(self.site))
 
     def leading(self, column: str) -> Values:
         """Its first rows, which are a uniform sample whatever the cohort."""

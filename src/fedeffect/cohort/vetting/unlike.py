@@ -21,7 +21,7 @@ from fedeffect.messages.cohort.conventions import (
     Majority,
     Recorded,
     Units,
-    site_mark,
+    site_hash,
 )
 from fedeffect.messages.cohort.description import Description
 from fedeffect.study.derived import sources
@@ -44,7 +44,7 @@ class _NumeralsAsNumbers(CachedTable):
 
 def miscoded(inquiry: Inquiry, conventions: Sequence[Convention]) -> frozenset[str]:
     """Raises NotEstimable, or returns the doubted covariates with which the site can stay in the study."""
-    found, mark = set(), site_mark(inquiry.site)
+    found, mark = set(), site_hash(inquiry.site)
     declared = [
         (column, "is declared to be in other units here than the network's")
         for _, column in uses(inquiry.question)

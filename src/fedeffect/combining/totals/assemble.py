@@ -88,7 +88,7 @@ def combine(
         round=sha256(request.encode()),
         features=asked.header.features,
         outcome_type=question.outcome_type,
-        estimand=question.whom,
+        estimand=question.resolved_estimand,
         rows=arms.treated.rows + arms.control.rows,
         effect=headline,
         face_value=network.face_value.difference(),

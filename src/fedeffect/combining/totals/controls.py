@@ -138,7 +138,9 @@ class Controls:
             ratios = floats([ratio.estimate, ratio.low, ratio.high])
             rows = self.network.readings[0].rows
             # Confounding hides only what the treated would have had without treatment.
-            treated = 1.0 if self.network.request.question.whom == "att" else rows[1] / total(rows)
+            treated = (
+                1.0 if self.network.request.question.resolved_estimand == "att" else rows[1] / total(rows)
+            )
             untreated = main.arms.values[0] * (1 + treated * (risk_ratio.estimate / ratios - 1))
             ends = untreated * (ratios - 1) + headline.estimate - main.difference().estimate
             return self.network.possible(Interval(*ends.tolist()))

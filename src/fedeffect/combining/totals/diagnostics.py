@@ -85,7 +85,7 @@ def balance(reading: Reading, table: TableOne | None) -> Diagnostic:
 
 
 def _remedy(reading: Reading, *, treated_have_controls: bool = False) -> str:
-    estimand = reading.totals.plan.headline.whom.estimand
+    estimand = reading.totals.plan.headline.population_plan.estimand
     if reading.remedy:
         return reading.remedy
     if estimand == "overlap":
@@ -114,7 +114,7 @@ def _overlap(reading: Reading, tails: Noisy) -> Diagnostic:
     always, never = (round(each) for each in np.where(counts > least, counts, 0.0).tolist())
     is_barred = reading.off_support > least
     rows = float(total(reading.rows))
-    estimand = reading.totals.plan.headline.whom.estimand
+    estimand = reading.totals.plan.headline.population_plan.estimand
     extrapolated = {"ate": always + never, "att": always, "overlap": 0}[estimand]
     consequence = "Overlap is poor: their effect is extrapolated, not observed."
     if is_barred.any():

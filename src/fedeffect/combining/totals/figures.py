@@ -67,9 +67,9 @@ class Pooled:
 
     def _means(self, measure: Measure) -> TwoArms | None:
         arms = self._scored(measure)
-        if arms is None or measure.what.kind != "survival":
+        if arms is None or measure.outcome_plan.kind != "survival":
             return arms
-        if measure.outcome and not (measure.borrows_course or measure.has_swings):
+        if measure.outcome and not (measure.borrows_course or measure.has_sum_bounds):
             return self._steadied(measure, arms)
         parts = added(self.batches, *(f"{kind} 0.{measure.outcome}" for kind in PARTS))
         everyone = self._scored(self.plan.headline) if measure.population else arms
@@ -98,7 +98,7 @@ class Pooled:
 
     def _scored(self, measure: Measure) -> TwoArms | None:
         part = self.part(f"means {measure.name}")
-        if part is None or measure.whom.is_barred:
+        if part is None or measure.population_plan.is_barred:
             return None
         known = self._expectations(measure)
         inflation = self.repeats * self._inflation(measure, len(part.sites))
@@ -107,7 +107,7 @@ class Pooled:
         if arms and (effects := self.part(f"effects {measure.name}")):
             arms = with_effects(arms, effects, measure.usual_effect, known)
         if arms and (imbalance := self.part(f"imbalance {measure.name}")):
-            arms = _as_weighted(arms, imbalance, measure.what.mean)
+            arms = _as_weighted(arms, imbalance, measure.outcome_plan.mean)
         return arms
 
     def given_subgroups(self, model_set: int) -> "Pooled":
@@ -158,12 +158,12 @@ class Pooled:
 
     def _expectations(self, measure: Measure) -> Expectations:
         return Expectations(
-            centre=measure.what.mean,
+            centre=measure.outcome_plan.mean,
             usual_weight=measure.usual_weight,
-            spread=None if measure.is_risk else measure.what.spread,
+            spread=None if measure.is_risk else measure.outcome_plan.spread,
             clusters=self._clusters(measure),
             inflation=self.repeats,
-            most_weight=2.0 if measure.has_swings and not self.plan.rows_in_cluster else np.inf,
+            most_weight=2.0 if measure.has_sum_bounds and not self.plan.rows_in_cluster else np.inf,
         )
 
     def _clusters(self, measure: Measure) -> Clusters | None:
@@ -181,7 +181,7 @@ class Pooled:
         of_main = self.part("freedom")
         assert of_main is not None  # it opens before any other
         freedom = sites if measure.outcome else of_main.values[0]
-        spent = freedom / (self.rows[0] + self.rows[1]) / measure.what.recorded
+        spent = freedom / (self.rows[0] + self.rows[1]) / measure.outcome_plan.recorded
         return 1 / (1 - min(max(float(spent), 0.0), _MOST_SPENT))
 
 

@@ -67,16 +67,22 @@ class _Scored:
     def misfits(self, estimate: Estimate) -> Iterator[str]:
         plan = self.asked.plan
         for measure in plan.measures():
-            planned = floats(measure.whom.rows) * total(self._rows) / sum(plan.headline.whom.rows)
+            planned = (
+                floats(measure.population_plan.rows)
+                * total(self._rows)
+                / sum(plan.headline.population_plan.rows)
+            )
             rows, events = (self.everyone.part(f"{kind} {measure.name}") for kind in ("rows", "events"))
-            if rows and (measure.whom.is_barred or self._exceeds(rows.values, planned, rows.variances)):
-                if measure.whom.subgroup is None:
+            if rows and (
+                measure.population_plan.is_barred or self._exceeds(rows.values, planned, rows.variances)
+            ):
+                if measure.population_plan.subgroup is None:
                     yield "arms"
-                elif measure.whom.is_barred or self._lacks_room(measure, rows.values):
+                elif measure.population_plan.is_barred or self._lacks_room(measure, rows.values):
                     yield "subgroups"
             if measure.population:
                 continue
-            expected = total(planned) * measure.what.recorded * measure.what.mean
+            expected = total(planned) * measure.outcome_plan.recorded * measure.outcome_plan.mean
             expected *= (measure.outcome and plan.room) or 1.0
             if events and self._exceeds(total(events.values), expected, total(events.variances)):
                 yield "events"
@@ -117,16 +123,18 @@ class _Scored:
         in several, so it counts only if it is far more.
         """
         plan = replace(self.asked.plan, room=UNSET, cuts=UNSET, repeats=UNSET)
-        control, treated = (rows.clip(1.0) * sum(plan.headline.whom.rows) / total(self._rows)).tolist()
+        control, treated = (
+            rows.clip(1.0) * sum(plan.headline.population_plan.rows) / total(self._rows)
+        ).tolist()
         populations = [*plan.populations]
-        populations[subgroup.population] = found = replace(subgroup.whom, rows=(control, treated))
+        populations[subgroup.population] = found = replace(subgroup.population_plan, rows=(control, treated))
         (alone,) = replace(plan, populations=(populations[0], found)).subgroups()
         usual = replace(plan, populations=tuple(populations)).measures()[subgroup.population]
-        needed = np.maximum(alone.furthest / math.sqrt(_MOST_GROWTH), usual.furthest / _FAR_MORE)
-        return bool((needed > subgroup.if_even.furthest).any())
+        needed = np.maximum(alone.clip_bound / math.sqrt(_MOST_GROWTH), usual.clip_bound / _FAR_MORE)
+        return bool((needed > subgroup.if_even.clip_bound).any())
 
     def _cuts_frequent_patients(self) -> bool:
-        """Whether the limits left many rows uncounted, or were rehearsed without many that may need more."""
+        """Whether the limits left many rows uncounted, or were set without many that may need more."""
         late = math.fsum(map(cohort_rows, self.late.values()))
         stated = late / self.late_share
         if self.asked.plan.has_frequent_patients:

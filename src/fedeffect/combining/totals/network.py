@@ -181,7 +181,7 @@ class Network:
         """For a figure that a lacking covariate may bias where it does not bias the headline."""
         if self.lacking is None:
             return figure
-        weighed = self.lacking.of_figure(figure, self.plan.headline.what.spread)
+        weighed = self.lacking.of_figure(figure, self.plan.headline.outcome_plan.spread)
 
         def corrected(reading: Reading) -> Contrast | None:
             found = figure(reading)

@@ -95,12 +95,14 @@ def estimands(network: Network, headline: Interval, equal_hospitals: Interval | 
     main = network.plan.headline
 
     def restated(estimand: Estimand) -> Interval | None:
-        if estimand == main.whom.estimand:
+        if estimand == main.population_plan.estimand:
             return headline
         if not network.request.question.design.has_other_estimands:
             return None
         measures = (each for each in network.plan.measures() if each.is_restated)
-        return network.difference(next(each for each in measures if each.whom.estimand == estimand))
+        return network.difference(
+            next(each for each in measures if each.population_plan.estimand == estimand)
+        )
 
     found = Estimands(
         risk_ratio=risk_ratio(network, main),
@@ -141,7 +143,7 @@ def other_measures(network: Network) -> dict[str, Measure]:
 def omitted(network: Network, measure: Measure) -> tuple[str, ...]:
     """The sites that lack its column, or whose batch had too few of its patients to open."""
     subgroups = len(network.request.question.subgroups)
-    place = subgroups + measure.outcome - 1 if measure.outcome else measure.whom.subgroup
+    place = subgroups + measure.outcome - 1 if measure.outcome else measure.population_plan.subgroup
     opened = added(network.batches, f"means {measure.name}")
     inside = opened[0].sites if opened else set()
     pairs = zip(network.sites, network.lacks[:, place].tolist(), strict=True)

@@ -82,7 +82,7 @@ class ProfileSums:
         """
         subgroups = self.reading.totals.plan.subgroups()
         read = [subgroups[each.source] for each in traits if each.column is None]
-        read = [each for each in read if each.whom.has_indicator]
+        read = [each for each in read if each.population_plan.has_indicator]
         given = ProfileSums.of(self.reading.given_subgroups(0), self.features) if read else None
         if given is None or len({each.model_set for each in read}) > 1:
             return given or self

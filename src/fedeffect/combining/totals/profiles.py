@@ -130,12 +130,12 @@ class Profiles:
         """Whether there is an effect outside a subgroup, and inside. If it is withheld, the larger has
         one."""
         plan = self.network.plan
-        measure = next(each for each in plan.measures() if each.whom.subgroup == subgroup.source)
+        measure = next(each for each in plan.measures() if each.population_plan.subgroup == subgroup.source)
         if self.sums[0].reading.contrast(measure) is not None:
             return True, True
-        if measure.whom.is_barred:
+        if measure.population_plan.is_barred:
             return False, False
-        is_most = 2 * sum(measure.whom.rows) > sum(plan.populations[0].rows)
+        is_most = 2 * sum(measure.population_plan.rows) > sum(plan.populations[0].rows)
         return not is_most, is_most
 
     def _decided(self, modifier: str, values: Floats) -> Iterator[tuple[Trait, Bins]]:

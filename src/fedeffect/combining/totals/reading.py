@@ -54,7 +54,9 @@ class Reading:
 
     def unfollowed(self, measure: Measure) -> float:
         """If follow-up stops short, any who were last seen with no event could have had it by the horizon."""
-        shortness = max(self._shortness, self._own_shortness(measure)) * (measure.what.kind == "survival")
+        shortness = max(self._shortness, self._own_shortness(measure)) * (
+            measure.outcome_plan.kind == "survival"
+        )
         if not shortness or (arms := self.totals.means(measure)) is None:
             return 0.0
         course = self.course(measure.plan.headline if measure.is_restated else measure)
@@ -76,7 +78,7 @@ class Reading:
             bias = self._bias_in(measure, f"evidence {measure.name}") + self._unlearned_bias(measure)
         else:
             scaling = self.encoding.outcome
-            has_own = measure.is_restated or measure.whom.has_findings
+            has_own = measure.is_restated or measure.population_plan.has_findings
             bias = self._bias_in(measure, f"evidence {measure.name}") if has_own else whole.bias
             bias += self.by_other_subgroups(measure)
         doubt = 0.0 if measure.outcome else (measure.plan.doubt or 0.0) * max(float(arms.values[0]), 0.0)
@@ -213,7 +215,7 @@ class Reading:
         assert tails is not None
         barred = np.maximum.accumulate(self._barred[::-1])[::-1]
         barred[0] = np.maximum(barred[0], emptiness(tails, sealed.tail_chances(self.totals.plan))[0])
-        estimand = self.totals.plan.headline.whom.estimand
+        estimand = self.totals.plan.headline.population_plan.estimand
         is_needed = np.array([estimand != "overlap", estimand == "ate"])
         return np.vstack([barred * is_needed, self.never_recorded > 0])
 
@@ -316,7 +318,7 @@ class Reading:
 
     def extrapolated(self, measure: Measure) -> float:
         """Manski's bound on the error in the models' guess for those rows."""
-        whom = measure.whom
+        whom = measure.population_plan
         off_support = self.off_support if whom.subgroup is None else self._off_support_in(measure)
         needed = {
             "ate": off_support[0] + off_support[1],
@@ -350,8 +352,8 @@ def _by_chance(plain: TwoArms, given: TwoArms) -> float:
 
 def furthest_mean(measure: Measure) -> float:
     """How far the mean outcome of some patients can be from everyone's."""
-    mean = measure.what.mean
-    return max(mean, 1 - mean) if measure.is_risk else min(_FURTHEST_MEAN, measure.what.reach)
+    mean = measure.outcome_plan.mean
+    return max(mean, 1 - mean) if measure.is_risk else min(_FURTHEST_MEAN, measure.outcome_plan.reach)
 
 
 def _left_to_follow(course: Course, is_short: Mask) -> float:

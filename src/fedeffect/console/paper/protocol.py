@@ -43,7 +43,7 @@ def _sentences(study: Study) -> Iterator[tuple[str, str]]:
     design = study.new_users or study.entry or study.follow_up
     is_censored = any(getattr(design, rule, None) for rule in ("on_treatment", "censor_at"))
     kind = "per-protocol" if is_censored or words_of(study).censors else "intention-to-treat"
-    whom = f"{words_of(study).population()} ({study.whom.upper().replace('OVERLAP', 'ATO')})"
+    whom = f"{words_of(study).population()} ({study.resolved_estimand.upper().replace('OVERLAP', 'ATO')})"
     yield "Causal contrast", f"The observational analogue of the {kind} effect, {whom}."
     if study.trim:
         low, high = study.trim

@@ -16,8 +16,8 @@ from pathlib import Path
 import msgspec
 
 from fedeffect import ledger
+from fedeffect.coordinator.cluster.announcing import tell_the_absent
 from fedeffect.coordinator.cluster.eras import MARKS, rank_of
-from fedeffect.coordinator.cluster.herald import tell_the_absent
 from fedeffect.coordinator.cluster.home_record import (
     RETRY_S,
     SAVE_EVERY_S,

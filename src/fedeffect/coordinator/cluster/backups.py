@@ -12,7 +12,7 @@ from pathlib import Path
 import aiohttp
 
 from fedeffect import ledger
-from fedeffect.coordinator.cluster.herald import CALL_S, CONNECT_S
+from fedeffect.coordinator.cluster.announcing import CALL_S, CONNECT_S
 from fedeffect.coordinator.cluster.home_record import ledger_folder, list_prefix
 from fedeffect.coordinator.cluster.marks import is_in_copy
 from fedeffect.identity.home import Home

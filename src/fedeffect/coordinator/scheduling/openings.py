@@ -61,7 +61,8 @@ Aim = Literal["completes", "reserves", "adds"]
 """A study that has every site in every round must have one digest, whatever was opened on the way. So an
 opening that `completes` a round ignores earlier batches, and one that may yet be followed by that `reserves`
 the usual noise for it. Once a site has missed a round, an opening only `adds` to the earlier batches. But a
-`scant` round also reserves and completes, since it may have no total until its last site has answered."""
+round that `follows_suppressed` also reserves and completes, since it may have no total until its last site
+has answered."""
 
 
 class Opened(NamedTuple):
@@ -71,7 +72,7 @@ class Opened(NamedTuple):
     """The sites whose totals are under the floor."""
     kin: frozenset[str] = frozenset()
     """The sites that could share a total with those, if they all sealed."""
-    is_scant: bool = False
+    is_suppressed: bool = False
     """It has sealed totals, and none has opened."""
 
 
@@ -112,9 +113,9 @@ class Opener:
         if round.counts_cohorts:
             await self._replace_stopgaps(active)
         is_last = all(participants[site].answer for site in rounds.asked(round, participants))
-        is_whole = is_last and not (round.scant and active.stopgaps())
+        is_whole = is_last and not (round.follows_suppressed and active.stopgaps())
         aim: Aim = "completes" if is_whole else "reserves"
-        if active.stage.missed_planning and not round.scant:
+        if active.stage.missed_planning and not round.follows_suppressed:
             aim = "adds"
         published = await self._published(active)
 

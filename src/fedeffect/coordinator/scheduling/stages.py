@@ -193,7 +193,7 @@ class Stages:
                 except StudyError as error:  # a silent site may have what these lack
                     await self._fall_short(active, closing, str(error), silent)
                     return
-                stage = await self._opening(active, listed, planned, missed, opened.is_scant)
+                stage = await self._opening(active, listed, planned, missed, opened.is_suppressed)
                 stage = replace(stage, unsealed=unsealed, answers=answers, missed_together=together)
                 await self.write(active.id, active.number, active.holding(stage))
 
@@ -346,7 +346,7 @@ class Stages:
         participant_list: str,
         plan: EncodedStep,
         missed: Collection[str] = (),
-        is_scant: bool = False,
+        is_suppressed: bool = False,
     ) -> Stage:
         request, memo = await asyncio.gather(*map(self._ledger.put_file, (plan.request, plan.memo)))
         round = Round(active.number + 1, plan.step, request, memo, plan.asked, plan.final, plan.sealed)
@@ -355,7 +355,7 @@ class Stages:
             state="pending",
             participant_list=participant_list,
             age_s=_age_s(active),
-            round=replace(round, scant=is_scant and plan.final),
+            round=replace(round, follows_suppressed=is_suppressed and plan.final),
             missed_planning=tuple(sorted(missed)),
             unsealed=active.stage.unsealed,
             plans=active.stage.plans,

@@ -178,7 +178,7 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     final: bool
     sealed: bool = False
     """Its request has a sealed layout."""
-    scant: bool = False
+    follows_suppressed: bool = msgspec.field(default=False, name="scant")
     """It is Score, and the sealed totals of the round before were all under the floor."""
 
     @property

@@ -21,7 +21,7 @@ from fedeffect.messages.learner.models import SharedModels, held_propensity
 from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.score.census import NOISE
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.score.sealed import TAILS
 
 _KEEPING, _COARSE, _CHANCE, _LAST_CHANCE = range(4)
@@ -55,7 +55,7 @@ class Score(score.Score):
                 *(each * is_later for each in (control * ~starts, treated * starts)),
                 *(each * is_tied for each in on_last_day),
             )
-            terms = np.minimum(np.vstack([counts, *ties]), FURTHEST * NOISE)
+            terms = np.minimum(np.vstack([counts, *ties]), CLIP_FACTOR * NOISE)
             return np.concatenate([*map(_histogram, weights), summed(rounded(terms))])
 
         sums = np.sum([of_block(*span) for span in self.cohort.spans()], axis=0) / ONE

@@ -41,7 +41,7 @@ class Grace(Section, frozen=True, kw_only=True):
                     "Use one of [lookbacks]."
                 )
         given = {
-            "estimand": study.whom != "ate",
+            "estimand": study.resolved_estimand != "ate",
             "trim": study.trim,
             "rows_per_patient": study.rows_per_patient,
         }

@@ -22,7 +22,7 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import TREATMENT, is_kept, tilt
 from fedeffect.messages.protocol import NotEstimable
 from fedeffect.messages.request import header_of, question_of
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.study.conditions import Mask
 
@@ -74,7 +74,7 @@ class Score(score.Score):
             return replace(
                 fitted,
                 propensity=chance,
-                weights=kept * tilt(chance, question.whom) / own,
+                weights=kept * tilt(chance, question.resolved_estimand) / own,
                 calibrated=fitted.described,
                 evidence=evidence,
                 refinement=0.0,
@@ -92,7 +92,7 @@ class Score(score.Score):
         if plan.as_weighted != as_weighted(matching, plan.eligible):
             raise NotEstimable("The request's noise has no room for the study's matching.")
         shares, start = np.full(self.cohort.rows, np.nan, np.float32), 0
-        most_rows = min(plan.headline.most_members, FURTHEST * COUNT_NOISE * plan.rows_hidden)
+        most_rows = min(plan.headline.most_members, CLIP_FACTOR * COUNT_NOISE * plan.rows_hidden)
         for page in self._pages(request, most_rows):
             for group in (0, 1):
                 among = np.flatnonzero((page.groups == group) & (page.counts | bool(matching.strata)))

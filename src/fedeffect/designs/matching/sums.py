@@ -7,7 +7,7 @@ from fedeffect.designs.matching.section import Matching
 from fedeffect.exact.message import Message
 from fedeffect.messages.request import question_of
 from fedeffect.messages.score.census import NOISE
-from fedeffect.messages.score.plan import FURTHEST, AsWeighted
+from fedeffect.messages.score.plan import CLIP_FACTOR, AsWeighted
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
 
@@ -39,6 +39,6 @@ class Sums(sums.Sums):
         if not matching.ratio:
             return super().census_parts(request)
         return (
-            part("scores", [NOISE, REACH * REACH / FURTHEST]),  # their sum, and that of their squares
+            part("scores", [NOISE, REACH * REACH / CLIP_FACTOR]),  # their sum, and that of their squares
             part("matchable", [NOISE * matching.ratio, NOISE]),  # about how many patients, in each arm
         )

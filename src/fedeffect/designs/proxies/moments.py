@@ -17,7 +17,7 @@ from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.census import NOISE
-from fedeffect.messages.score.plan import FURTHEST, SAMPLING_SHARE, PopulationPlan
+from fedeffect.messages.score.plan import CLIP_FACTOR, SAMPLING_SHARE, PopulationPlan
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import Part
 
@@ -77,7 +77,7 @@ class MomentPlan:
         if subgroup:
             rows = np.minimum(rows, subgroup.rows)
         measures = Models(header.question, header.encoding).all
-        room = FURTHEST * _NOISE_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
+        room = CLIP_FACTOR * _NOISE_SHARE * math.sqrt(rows.min()) / _CURVED_ROOM
         for kinds in range(len(KINDS), 1, -1):
             terms = Terms(measures, kinds)
             if terms.size <= room and terms.sides(kinds).width <= _MOST_A_SIDE:
@@ -95,12 +95,12 @@ class MomentPlan:
 
     @property
     def gram_noise(self) -> Floats:
-        return np.maximum(_LEAST_ROOM * self.terms.size / FURTHEST, _NOISE_SHARE * np.sqrt(self.rows))
+        return np.maximum(_LEAST_ROOM * self.terms.size / CLIP_FACTOR, _NOISE_SHARE * np.sqrt(self.rows))
 
     @property
     def even_noise(self) -> float:
         """It is less, since no treatment bridge makes up for an error in a faint direction."""
-        least = _LEAST_ROOM * self.terms.linear / FURTHEST
+        least = _LEAST_ROOM * self.terms.linear / CLIP_FACTOR
         return max(least, SAMPLING_SHARE * math.sqrt(total(self.rows)))
 
     @property
@@ -119,7 +119,7 @@ class MomentPlan:
             part("proxy gram", self.gram_noise[:, None] * np.ones(math.comb(size + 1, 2))),
             part("proxy even", np.full(math.comb(self.terms.linear + 1, 2), self.even_noise)),
             part("proxy gap", self.gap_noise[:, None] * np.ones(size)),
-            part("proxy squared weights", np.full(2, HEAVIEST * HEAVIEST / FURTHEST)),
+            part("proxy squared weights", np.full(2, HEAVIEST * HEAVIEST / CLIP_FACTOR)),
             part("proxy absent", np.full((owners, owners), NOISE * owners)),
         )
 

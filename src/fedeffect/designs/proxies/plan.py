@@ -33,7 +33,9 @@ class Plan(default.Plan):
             opened = [_of_subgroup(each, batch) for batch in totals if each.name("proxy gram") in batch.sums]
             if opened:
                 extended |= _moments(each.plan, opened).message(each.subgroup)
-                populations[populations.index(each.whom)] = replace(each.whom, has_findings=True)
+                populations[populations.index(each.population_plan)] = replace(
+                    each.population_plan, has_findings=True
+                )
         plan = replace(header.totals, populations=tuple(populations))
         return with_header(extended, replace(header, totals=plan, bridging=False))
 

@@ -42,11 +42,11 @@ class Score(score.Score):
         for each in bridged_subgroups(request):
             if lacks[each.subgroup]:
                 continue
-            if each.whom.has_findings:
+            if each.population_plan.has_findings:
                 try:
                     found[each.subgroup] = SiteBridges.fit(each.request, *self.fitting(each.request), each)
                 except NotEstimable:
                     lacks[each.subgroup] = WEAK_PROXIES
-            elif sum(each.whom.rows) < LEAST_INSIDE * everyone:
+            elif sum(each.population_plan.rows) < LEAST_INSIDE * everyone:
                 lacks[each.subgroup] = WEAK_PROXIES
         return found

@@ -45,7 +45,7 @@ class Proxies(Section, frozen=True, kw_only=True):
             yield "`trim` cannot be used with [proxies], whose effect is for all patients."
         if study.cluster:
             yield "`cluster` cannot be used with [proxies]."
-        if study.whom != "ate" or study.secondary_outcomes:
+        if study.resolved_estimand != "ate" or study.secondary_outcomes:
             yield (
                 "A study with [proxies] has one outcome, and its effect is for all patients. Remove "
                 "`estimand` and `secondary_outcomes`."

@@ -25,12 +25,12 @@ class Bridged:
     """A subgroup, and the request with the models that score it."""
 
     subgroup: int
-    whom: PopulationPlan
+    population_plan: PopulationPlan
     request: Message
 
     @property
     def plan(self) -> MomentPlan:
-        return MomentPlan.of(self.request, self.whom)
+        return MomentPlan.of(self.request, self.population_plan)
 
     def name(self, of_part: str) -> str:
         return f"{of_part} {self.subgroup}"
@@ -42,9 +42,11 @@ def bridged_subgroups(request: Message) -> tuple[Bridged, ...]:
     assert plan is not None
     headline, *model_sets = subgroup_models.separated(request)
     return tuple(
-        Bridged(subgroup, each.whom, headline if each.model_set is None else model_sets[each.model_set])
+        Bridged(
+            subgroup, each.population_plan, headline if each.model_set is None else model_sets[each.model_set]
+        )
         for subgroup, each in enumerate(plan.subgroups())
-        if not each.whom.is_barred
+        if not each.population_plan.is_barred
     )
 
 

@@ -229,6 +229,6 @@ class Positive(Struct, frozen=True, tag=True):
 Convention = Units | Clock | Codes | Majority | Recorded | Positive
 
 
-def site_mark(site: str) -> str:
+def site_hash(site: str) -> str:
     """A short hash that stands for a site's name in a request, since every site can read a request."""
     return sha256(site.encode())[:16]

@@ -19,7 +19,7 @@ from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import GUIDES, OUTCOME, TREATMENT
 from fedeffect.messages.learner.survey import FREQUENCIES, Survey, survey_of
 from fedeffect.messages.learner.terms import LONGEST_RULE, MapCapacity
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.sums import COUNT_NOISE, NARROW, Layout, Part
 from fedeffect.support.caching import cached_property
 
@@ -141,9 +141,9 @@ def residual_scales(models: SharedModels) -> Floats:
 
 
 def _information(models: SharedModels) -> Floats:
-    """(models,): a usual row's, or else enough that no row has over `FURTHEST` times as much."""
+    """(models,): a usual row's, or else enough that no row has over `CLIP_FACTOR` times as much."""
     most = np.where(models.linear, 1.0, 0.25) / models.dispersions
-    return np.maximum(models.information, most / FURTHEST)
+    return np.maximum(models.information, most / CLIP_FACTOR)
 
 
 def _residuals(models: SharedModels) -> Floats:
@@ -178,7 +178,7 @@ def _variation(models: SharedModels) -> list[Part]:
     """What tunes the variances of the sites' own effects, and the dispersions."""
     deviations = np.sqrt(models.own_variances[:, np.append(models.varied, -1)])
     errors = np.where(
-        models.linear, np.square(LARGEST_RESIDUAL * residual_scales(models)) / FURTHEST, COUNT_NOISE
+        models.linear, np.square(LARGEST_RESIDUAL * residual_scales(models)) / CLIP_FACTOR, COUNT_NOISE
     )
     influence = np.minimum(deviations * _residuals(models), 1.0)
     return [

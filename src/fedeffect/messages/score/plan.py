@@ -26,14 +26,14 @@ LEAST_NOISE = 2.0
 """In usual patients' contributions. Each figure then tells a quarter of a mu squared about one of them."""
 SAMPLING_SHARE = 0.2
 """The noise is at least this share of the sum's sampling error, which widens an interval by 2%."""
-FURTHEST = 2.5
+CLIP_FACTOR = 2.5
 """No patient moves a sum by more than so many times its noise. Since the noise grows with the sampling error,
 lowering the weights that would do so biases an arm by at most half of a standard error."""
 _HEADROOM = 1.2
 _USUAL_REACH = 5.0  # of a normal outcome's default bounds
 _MOST_RELATIVE_WEIGHT = 46.0  # usual weights: just under the learner's own limit
 
-_UNLIMITED = 1024.0  # times the least limit, in a rehearsal
+_UNLIMITED = 1024.0  # times the least limit, in a pilot round
 
 LEAST_UNEXPLAINED = 0.05
 MOST_LOSS = 8.0
@@ -62,7 +62,7 @@ def by_course_interval(by_fine_interval: Floats) -> Floats:
     return np.stack([total(each) for each in pieces], axis=-1)
 
 
-class Swing(IntEnum):
+class SumKind(IntEnum):
     """The kinds of sum that have limits of their own, where some patients have many rows. Each arm has its
     weights, its centred outcomes or scores, its centred events, and its events of either kind. The others
     are of both arms: rows, their centred effects, and the same in the regression on the traits."""
@@ -81,8 +81,10 @@ class Repeats(Struct, frozen=True):
     """Whether many rows are of a handful who do."""
     effects: tuple[float, ...] | UnsetType = UNSET
     """For each measure, the effect on which a row's own is centred."""
-    swings: tuple[tuple[Annotated[float, Meta(ge=1)], ...], ...] | UnsetType = UNSET
-    """For each measure, `Measure.swings` as multiples of the least. A rehearsal finds them."""
+    sum_bounds: tuple[tuple[Annotated[float, Meta(ge=1)], ...], ...] | UnsetType = field(
+        default=UNSET, name="swings"
+    )
+    """For each measure, `Measure.sum_bounds` as multiples of the least. A pilot round finds them."""
     with_effects: tuple[int, ...] | UnsetType = UNSET
     """The places of the measures for which `Measure.has_effects`."""
 
@@ -200,8 +202,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     def __post_init__(self) -> None:
         measures = len(self.populations) + len(self.outcomes) - 1
         repeats = self.repeats or Repeats()
-        if repeats.swings and [*map(len, repeats.swings)] != [2 * len(Swing)] * measures:
-            raise ValueError("Every measure must have its swings.")
+        if repeats.sum_bounds and [*map(len, repeats.sum_bounds)] != [2 * len(SumKind)] * measures:
+            raise ValueError("Every measure must have its bounds.")
         if repeats.effects and len(repeats.effects) != measures:
             raise ValueError("Every measure must have its effect.")
         if self.cuts is UNSET:
@@ -216,30 +218,32 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         """The plan of a site's own effect, given its noisy rows in each arm."""
         population = PopulationPlan(rows, self.populations[0].estimand, odds=self.odds_within_sites)
         cuts = self.cuts[:1] if self.cuts else UNSET
-        repeats = self.repeats and replace(self.repeats, effects=UNSET, swings=UNSET)
+        repeats = self.repeats and replace(self.repeats, effects=UNSET, sum_bounds=UNSET)
         alone = replace(
             self, populations=(population,), outcomes=self.outcomes[:1], cuts=cuts, repeats=repeats
         )
         alone = replace(alone, evidence=0, shares=(), is_own=True)
-        return self._with_swings_of_part(alone) if self.has_frequent_patients else alone
+        return self._with_bounds_of_part(alone) if self.has_frequent_patients else alone
 
     def for_single_rows(self) -> "ScorePlan":
         """A site's own plan, with the same sums but the least limits, if its patients have one row each."""
-        repeats = replace(self.repeats or Repeats(), has_more=True, swings=((1.0,) * 2 * len(Swing),))
+        repeats = replace(self.repeats or Repeats(), has_more=True, sum_bounds=((1.0,) * 2 * len(SumKind),))
         return replace(
-            self, rows_each=1.0, repeats=replace(repeats, most_rows=FURTHEST * COUNT_NOISE * self.rows_hidden)
+            self,
+            rows_each=1.0,
+            repeats=replace(repeats, most_rows=CLIP_FACTOR * COUNT_NOISE * self.rows_hidden),
         )
 
-    def _with_swings_of_part(self, alone: "ScorePlan") -> "ScorePlan":
+    def _with_bounds_of_part(self, alone: "ScorePlan") -> "ScorePlan":
         """A limit grows as the fourth root of the number of patients who are near it."""
         whole, part = self.headline, alone.headline
-        share = min(math.fsum(part.whom.rows) / math.fsum(whole.whom.rows), 1.0)
-        heavier = np.tile(part.usual_weight / whole.usual_weight, (len(Swing), 1))
-        heavier[[Swing.EFFECTS, Swing.PULL]] = part.usual_weight.max() / whole.usual_weight.max()
-        heavier[Swing.ROWS] = 1.0
-        swings = whole.swings * heavier * math.sqrt(math.sqrt(share)) / part.least_swings
-        its = tuple(swings.clip(1.0, part.room_for_rows).ravel().tolist())
-        repeats = replace(alone.repeats or Repeats(), effects=(whole.usual_effect,), swings=(its,))
+        share = min(math.fsum(part.population_plan.rows) / math.fsum(whole.population_plan.rows), 1.0)
+        heavier = np.tile(part.usual_weight / whole.usual_weight, (len(SumKind), 1))
+        heavier[[SumKind.EFFECTS, SumKind.PULL]] = part.usual_weight.max() / whole.usual_weight.max()
+        heavier[SumKind.ROWS] = 1.0
+        bounds = whole.sum_bounds * heavier * math.sqrt(math.sqrt(share)) / part.least_sum_bounds
+        its = tuple(bounds.clip(1.0, part.room_for_rows).ravel().tolist())
+        repeats = replace(alone.repeats or Repeats(), effects=(whole.usual_effect,), sum_bounds=(its,))
         return replace(alone, repeats=repeats)
 
     @property
@@ -270,7 +274,7 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     @property
     def rows_hidden(self) -> float:
         """Those of the patient whom the least noise hides. Its limits then have room for `most_rows`."""
-        return max(self.rows_each, self.most_rows / (FURTHEST * COUNT_NOISE))
+        return max(self.rows_each, self.most_rows / (CLIP_FACTOR * COUNT_NOISE))
 
     @property
     def has_frequent_patients(self) -> bool:
@@ -278,9 +282,9 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         return self.rows_hidden > self.rows_each or repeats.unevenness > 1 or repeats.has_more is True
 
     @property
-    def is_rehearsal(self) -> bool:
-        """Whether its patients' swings are still to be measured."""
-        return self.has_frequent_patients and not (self.repeats and self.repeats.swings)
+    def is_pilot(self) -> bool:
+        """Whether its patients' contributions are still to be measured."""
+        return self.has_frequent_patients and not (self.repeats and self.repeats.sum_bounds)
 
     @property
     def is_survival(self) -> bool:
@@ -293,7 +297,11 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
         return range(len(numbers and numbers | {0}))
 
     def subgroups(self) -> list["Measure"]:
-        return [each for each in self.measures()[: len(self.populations)] if each.whom.subgroup is not None]
+        return [
+            each
+            for each in self.measures()[: len(self.populations)]
+            if each.population_plan.subgroup is not None
+        ]
 
     def measures(self) -> tuple["Measure", ...]:
         """The main outcome in every population, and then each other outcome in the first."""
@@ -331,11 +339,11 @@ class Measure:
         return f"{self.population}.{self.outcome}"
 
     @cached_property
-    def whom(self) -> PopulationPlan:
+    def population_plan(self) -> PopulationPlan:
         return self.plan.populations[self.population]
 
     @cached_property
-    def what(self) -> OutcomePlan:
+    def outcome_plan(self) -> OutcomePlan:
         return self.plan.outcomes[self.outcome]
 
     @property
@@ -345,16 +353,16 @@ class Measure:
     @property
     def is_restated(self) -> bool:
         """Whether it is the headline again, for another estimand."""
-        return self.population > 0 and self.whom.subgroup is None
+        return self.population > 0 and self.population_plan.subgroup is None
 
     @property
     def model_set(self) -> int | None:
         """Which of the plan's `model_sets` scores it, or None for the headline's models."""
-        return (self.whom.family or 0) if self.whom.has_indicator else None
+        return (self.population_plan.family or 0) if self.population_plan.has_indicator else None
 
     @property
     def is_risk(self) -> bool:
-        return self.what.kind != "continuous"
+        return self.outcome_plan.kind != "continuous"
 
     @property
     def borrows_course(self) -> bool:
@@ -364,7 +372,7 @@ class Measure:
     @cached_property
     def patient_scale(self) -> Floats:
         """(arms, fine edges)."""
-        return floats(self.what.patient_scale or self.plan.patient_scale)
+        return floats(self.outcome_plan.patient_scale or self.plan.patient_scale)
 
     @cached_property
     def knots(self) -> NDArray[np.intp]:
@@ -376,9 +384,9 @@ class Measure:
         if self.outcome == 0:
             return np.arange(len(FINE_EDGES))
         competing = (self.plan.competing_rate or 0.0) * floats(FINE_EDGES)
-        accrued = self.what.rate * self.patient_scale.max(axis=0) + competing
+        accrued = self.outcome_plan.rate * self.patient_scale.max(axis=0) + competing
         lost = 1 - float(self.uncensored[:, -1].min())
-        precision = lost * lost * math.sqrt(self.what.mean * math.fsum(self.whom.rows))
+        precision = lost * lost * math.sqrt(self.outcome_plan.mean * math.fsum(self.population_plan.rows))
         between = min(_BETWEEN_KNOTS, 1 / max(precision, 1.0))
         steps = np.flatnonzero(np.diff(np.floor(accrued / between)))
         steep = steps[np.diff(accrued)[steps] > between]
@@ -390,7 +398,7 @@ class Measure:
 
     @property
     def has_hazards(self) -> bool:
-        return self.what.kind == "survival" and not self.is_restated
+        return self.outcome_plan.kind == "survival" and not self.is_restated
 
     @property
     def has_late_weights(self) -> bool:
@@ -406,7 +414,7 @@ class Measure:
     @property
     def usual_rate(self) -> float:
         """That on which events are centred. A higher one would let a survivor move their sum too far."""
-        return min(max(self.what.rate, 0.0), 1.0)
+        return min(max(self.outcome_plan.rate, 0.0), 1.0)
 
     @cached_property
     def edges(self) -> tuple[float, ...]:
@@ -430,21 +438,26 @@ class Measure:
     @cached_property
     def usual_weight(self) -> Floats:
         """That of a usual patient with a recorded outcome, over all of her rows."""
-        rows = np.maximum(floats(self.whom.rows), 1.0)
+        rows = np.maximum(floats(self.population_plan.rows), 1.0)
         control, treated = rows.tolist()
         stands_for = {
             "ate": control + treated,
             "att": treated,
             "overlap": control * treated / (control + treated),
         }
-        return stands_for[self.whom.estimand] / rows * self.plan.rows_each / self.what.recorded
+        return (
+            stands_for[self.population_plan.estimand]
+            / rows
+            * self.plan.rows_each
+            / self.outcome_plan.recorded
+        )
 
     @cached_property
     def cluster_weight(self) -> Floats:
         """That of a usual cluster's patients in this population. A site blurs a far heavier cluster."""
         plan = self.plan
         share = (
-            min(sum(self.whom.rows) / max(sum(plan.populations[0].rows), 1.0), 1.0)
+            min(sum(self.population_plan.rows) / max(sum(plan.populations[0].rows), 1.0), 1.0)
             if self.population
             else 1.0
         )
@@ -453,54 +466,54 @@ class Measure:
     @cached_property
     def patients(self) -> Floats:
         """About how many have a recorded outcome."""
-        return floats(self.whom.rows) / self.plan.rows_each * self.what.recorded
+        return floats(self.population_plan.rows) / self.plan.rows_each * self.outcome_plan.recorded
 
     @cached_property
     def noise(self) -> Floats:
         """The standard deviation of the noise on each arm's weighted sums, but for those of `noise_on`."""
-        if self.has_swings:
-            return self.noise_on(Swing.WEIGHTS)
-        return self._noise_for(self.what.reach, self.unexplained)
+        if self.has_sum_bounds:
+            return self.noise_on(SumKind.WEIGHTS)
+        return self._noise_for(self.outcome_plan.reach, self.unexplained)
 
     @cached_property
     def rows_noise(self) -> Floats:
         """That on a sum of rows, which far bounds give no reason to raise."""
-        noise = self._noise_for(1.0, 1 / max(self.what.spread, 1.0))
-        return np.maximum(noise, self.noise) if self.has_swings else noise
+        noise = self._noise_for(1.0, 1 / max(self.outcome_plan.spread, 1.0))
+        return np.maximum(noise, self.noise) if self.has_sum_bounds else noise
 
     @cached_property
     def uncensored(self) -> Floats:
         """The plan's, with this outcome's further loss."""
         times = (floats(FINE_EDGES[:-1]) + FINE_EDGES[1:]) / 2
-        return np.clip(floats(self.plan.uncensored) * exp(-self.what.further_loss * times), 1e-9, 1.0)
+        return np.clip(floats(self.plan.uncensored) * exp(-self.outcome_plan.further_loss * times), 1e-9, 1.0)
 
     @cached_property
     def if_even(self) -> "Measure":
         """The same measure, were no patients frequent. It has the limits for one row."""
-        return replace(self.plan, repeats=UNSET).measures()[self._place] if self.has_swings else self
+        return replace(self.plan, repeats=UNSET).measures()[self._place] if self.has_sum_bounds else self
 
     @property
-    def has_swings(self) -> bool:
+    def has_sum_bounds(self) -> bool:
         return self.plan.has_frequent_patients
 
     @cached_property
-    def least_swings(self) -> Floats:
-        scores, weights = self.if_even.score_furthest, self.if_even.furthest
+    def least_sum_bounds(self) -> Floats:
+        scores, weights = self.if_even.score_bound, self.if_even.clip_bound
         of_effects = np.full(2, math.sqrt(total(scores * scores)))
         rows = np.full(2, self.if_even.most_members)
-        pull = np.full(2, FURTHEST * LEAST_NOISE * self.usual_weight.max())
+        pull = np.full(2, CLIP_FACTOR * LEAST_NOISE * self.usual_weight.max())
         return floats([weights, scores, weights, weights, rows, of_effects, pull])
 
     @cached_property
-    def swings(self) -> Floats:
+    def sum_bounds(self) -> Floats:
         """(kinds, arms): the most that a patient may add to each sum, where some are frequent."""
-        found = self.plan.repeats and self.plan.repeats.swings
-        return self.least_swings * (floats(found[self._place]).reshape(-1, 2) if found else _UNLIMITED)
+        found = self.plan.repeats and self.plan.repeats.sum_bounds
+        return self.least_sum_bounds * (floats(found[self._place]).reshape(-1, 2) if found else _UNLIMITED)
 
     @property
     def room_for_rows(self) -> float:
         """The multiple of the least limits that frequent patients would need if nothing cancelled."""
-        return float((self._noise_for(self.what.reach, self.unexplained) / self.if_even.noise).max())
+        return float((self._noise_for(self.outcome_plan.reach, self.unexplained) / self.if_even.noise).max())
 
     @property
     def usual_effect(self) -> float:
@@ -509,19 +522,19 @@ class Measure:
 
     @cached_property
     def has_effects(self) -> bool:
-        """Whether the arms' difference has sums of its own, since much of a swing is the same in both."""
+        """Whether the arms' difference has sums of its own, since a patient adds much the same to both."""
         places = (self.plan.repeats or Repeats()).with_effects or ()
-        return self.has_swings and self._place in places
+        return self.has_sum_bounds and self._place in places
 
     @property
     def evidence_noise(self) -> float:
         """That on a gap between two estimates of the effect."""
-        if not self.has_swings:
+        if not self.has_sum_bounds:
             return float(self.noise.max()) / 2
-        return float(self.swings[[Swing.MEANS, Swing.EFFECTS]].max(axis=1).min()) / FURTHEST / 2
+        return float(self.sum_bounds[[SumKind.MEANS, SumKind.EFFECTS]].max(axis=1).min()) / CLIP_FACTOR / 2
 
-    def noise_on(self, kind: Swing) -> Floats:
-        return floats(self.swings[kind] / FURTHEST) if self.has_swings else self.noise
+    def noise_on(self, kind: SumKind) -> Floats:
+        return floats(self.sum_bounds[kind] / CLIP_FACTOR) if self.has_sum_bounds else self.noise
 
     @property
     def most_predicted(self) -> float:
@@ -531,28 +544,32 @@ class Measure:
     @cached_property
     def score_noise(self) -> Floats:
         """That on its doubly robust scores, whose sampling error grows with the weights for censoring."""
-        if self.has_swings:
-            return self.noise_on(Swing.MEANS)
-        if self.plan.is_own or self.what.kind != "survival" or not self.plan.uncensored:
+        if self.has_sum_bounds:
+            return self.noise_on(SumKind.MEANS)
+        if self.plan.is_own or self.outcome_plan.kind != "survival" or not self.plan.uncensored:
             return self.noise
-        scale = floats(self.what.patient_scale or self.plan.time_scale)
-        seen = np.maximum(-np.diff(exp(-self.what.rate * scale)), 1e-12) * self.uncensored
+        scale = floats(self.outcome_plan.patient_scale or self.plan.time_scale)
+        seen = np.maximum(-np.diff(exp(-self.outcome_plan.rate * scale)), 1e-12) * self.uncensored
         weights = np.minimum(1 / self.uncensored, MOST_WEIGHT)
-        return self._noise_for(self.what.reach, np.sqrt(total(seen * weights * weights) / total(seen)))
+        return self._noise_for(
+            self.outcome_plan.reach, np.sqrt(total(seen * weights * weights) / total(seen))
+        )
 
     @property
-    def score_furthest(self) -> Floats:
-        return FURTHEST * self.score_noise
+    def score_bound(self) -> Floats:
+        return CLIP_FACTOR * self.score_noise
 
     @cached_property
     def design_effects(self) -> Floats:
         """Kish's, for an arm whose weights are too uneven for the limits of even ones, and otherwise 1."""
-        if not self.whom.odds:
+        if not self.population_plan.odds:
             return floats(self.plan.design_effects or (1.0, 1.0))
         even = self.if_even
-        limits = FURTHEST * even._even_noise(self.what.reach, self.unexplained) / even.usual_weight
+        limits = CLIP_FACTOR * even._even_noise(self.outcome_plan.reach, self.unexplained) / even.usual_weight
         cohort = self.plan.populations[0].rows
-        return design_effects(self.whom.odds, cohort, self.whom.estimand, self.patients, limits)
+        return design_effects(
+            self.population_plan.odds, cohort, self.population_plan.estimand, self.patients, limits
+        )
 
     def _noise_for(self, reach: float, relative_error: Floats | float) -> Floats:
         return self._even_noise(reach, relative_error * np.sqrt(self.design_effects))
@@ -561,8 +578,8 @@ class Measure:
         least = max(LEAST_NOISE, reach) * math.sqrt(self._alike)
         if self.plan.as_weighted:
             least *= math.sqrt(self.plan.as_weighted.spill)
-        sampling = SAMPLING_SHARE * relative_error * self.what.spread * np.sqrt(self.patients)
-        if self.outcome or self.whom.subgroup is not None:
+        sampling = SAMPLING_SHARE * relative_error * self.outcome_plan.spread * np.sqrt(self.patients)
+        if self.outcome or self.population_plan.subgroup is not None:
             sampling *= math.sqrt(self.plan.room or 1.0)
         least *= self.plan.rows_hidden / self.plan.rows_each
         noise = self.usual_weight * np.maximum(least, sampling * math.sqrt(self.plan.unevenness))
@@ -585,48 +602,52 @@ class Measure:
     @property
     def lateness_noise(self) -> Floats:
         """The same, on a sum that grows with a patient's events and not with her rows."""
-        if not self.has_swings:
+        if not self.has_sum_bounds:
             return self.count_noise
-        events = float((self.swings[Swing.MEANS] / self.usual_weight).max()) / (FURTHEST * LEAST_NOISE)
+        events = float((self.sum_bounds[SumKind.MEANS] / self.usual_weight).max()) / (
+            CLIP_FACTOR * LEAST_NOISE
+        )
         return np.minimum(self.count_noise, events * self.if_even.count_noise)
 
     @property
     def event_noise(self) -> Floats:
         """That on each arm's count of events. It widens a large study's crude rates by 0.2%."""
-        sampling = self.what.spread * math.sqrt(self.patients.min() * self.plan.rows_each)
+        sampling = self.outcome_plan.spread * math.sqrt(self.patients.min() * self.plan.rows_each)
         return np.maximum(self.count_noise, SAMPLING_SHARE / 3 * sampling)
 
     @cached_property
-    def furthest(self) -> Floats:
-        return FURTHEST * self.noise
+    def clip_bound(self) -> Floats:
+        return CLIP_FACTOR * self.noise
 
     @cached_property
     def most_weight(self) -> Floats:
         """A patient's, in a sum that has no residual."""
-        return FURTHEST * np.maximum(self.noise, self.rows_noise)
+        return CLIP_FACTOR * np.maximum(self.noise, self.rows_noise)
 
     @cached_property
     def most_rows(self) -> float:
         """The rows of usual weight for which a patient has room in a sum of outcomes."""
         noise = self._noise_for(
-            min(self.what.reach, _USUAL_REACH), self.unexplained / max(self.what.spread, 1.0)
+            min(self.outcome_plan.reach, _USUAL_REACH), self.unexplained / max(self.outcome_plan.spread, 1.0)
         )
-        return float((FURTHEST * noise / self.usual_weight).min()) * self.plan.rows_each
+        return float((CLIP_FACTOR * noise / self.usual_weight).min()) * self.plan.rows_each
 
     @property
     def most_members(self) -> float:
         """A patient with more rows than this counts for only so many in the population."""
         return (
-            float(self.swings[Swing.ROWS, 0]) if self.has_swings else max(self.most_rows, self.plan.most_rows)
+            float(self.sum_bounds[SumKind.ROWS, 0])
+            if self.has_sum_bounds
+            else max(self.most_rows, self.plan.most_rows)
         )
 
     @cached_property
     def heaviest(self) -> Heaviest:
         """It leaves room under `furthest` for balancing."""
-        if self.has_swings:
-            return Heaviest(self.if_even.heaviest.row, tuple(self.furthest.tolist()), has_room=True)
+        if self.has_sum_bounds:
+            return Heaviest(self.if_even.heaviest.row, tuple(self.clip_bound.tolist()), has_room=True)
         rows_each = self.plan.rows_each
-        usual = self.plan.headline.usual_weight * self.plan.headline.what.recorded / rows_each
+        usual = self.plan.headline.usual_weight * self.plan.headline.outcome_plan.recorded / rows_each
         of_patient = self.most_weight / usual / _HEADROOM
         of_row = np.minimum(of_patient / rows_each, _MOST_RELATIVE_WEIGHT)
         relative = floats([of_row, of_patient])

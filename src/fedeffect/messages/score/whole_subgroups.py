@@ -18,7 +18,7 @@ LEAST_INSIDE = 0.8  # of each arm
 def with_whole_subgroups(plan: ScorePlan, found: Total) -> Total:
     sums, variances = dict(found.sums), dict(found.variances)
     for measure in plan.measures():
-        subgroup = measure.whom.subgroup
+        subgroup = measure.population_plan.subgroup
         if subgroup is None or f"means {measure.name}" in sums:
             continue
         inside, outside = found.patients[list(subgroup_counts(subgroup))].reshape(2, 2)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedeffect.dictionary.blanks import zero_among
 from fedeffect.dictionary.model import Dictionary, Entry
 from fedeffect.dictionary.studies import entries_for
-from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.cohort.description import Description, Kind
 from fedeffect.messages.cohort.standing import ColumnProfile
 from fedeffect.planning.cohort.registered import RegisteredSite, RegisteredSites
@@ -22,7 +22,7 @@ def for_requests(dictionary: Dictionary, question: Question, sites: Collection[s
     """The entries that travel. A note on a site that is not in the study would only change its digest."""
 
     def marked(by_site: Mapping[str, T]) -> dict[str, T]:
-        return {site_mark(site): each for site, each in by_site.items() if site in sites}
+        return {site_hash(site): each for site, each in by_site.items() if site in sites}
 
     columns = {
         column: replace(entry, at=marked(entry.at), blank_at=marked(entry.blank_at))

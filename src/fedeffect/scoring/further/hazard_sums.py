@@ -2,7 +2,7 @@
 
 The block is summed once as if nobody had any outcome. For each outcome, the few patients who differ from that
 are taken out and put back as they are. Terms are whole numbers, so this equals summing every row again.
-An outcome with its own weights, or its own limits on swings, has no such short cut.
+An outcome with its own weights, or its own limits on contributions, has no such short cut.
 """
 
 from collections.abc import Iterator
@@ -52,13 +52,13 @@ class _Weighted:
 
     def of_every_row(self, measure: Measure, outcome: OtherOutcome) -> Named:
         present = self.rows.only(outcome.is_present(len(self.rows.first)))
-        return hazard_sums(measure, present.limited(measure.furthest), outcome.of_everyone(self.at_risk))
+        return hazard_sums(measure, present.limited(measure.clip_bound), outcome.of_everyone(self.at_risk))
 
     def terms(self, measure: Measure, outcome: OtherOutcome) -> Iterator[Named]:
         rows, at_risk = self.rows, self.at_risk
-        heavy = np.flatnonzero(self._heaviest > rows.of_own_arm(measure.furthest))
+        heavy = np.flatnonzero(self._heaviest > rows.of_own_arm(measure.clip_bound))
         listed = np.concatenate([outcome.rows, outcome.missing, outcome.excluded, heavy])
-        if measure.has_swings or len(listed) > _MOST_LISTED * len(rows.first):
+        if measure.has_sum_bounds or len(listed) > _MOST_LISTED * len(rows.first):
             yield self.of_every_row(measure, outcome)
             return
         if measure.cuts not in self._if_none:

@@ -42,7 +42,7 @@ class MeanModel:
             treated[known] * 1,
         )
 
-        usual = min(max(measure.what.mean, 1e-6), 1 - 1e-6)
+        usual = min(max(measure.outcome_plan.mean, 1e-6), 1 - 1e-6)
         mean = (total(values) + _SITE_PRIOR) / (len(values) + _SITE_PRIOR / usual)
         level = float(
             logit(np.minimum(mean, 1 - 1e-6)) if measure.is_risk else total(values) / max(len(values), 1)
@@ -91,7 +91,11 @@ class HazardModel:
         ratios = exp(own)
         centre = float(log((dot(ratios, followed.lived) + 1e-9) / (total(followed.lived) + 1e-9)))
         uncensored = measure.uncensored
-        usual = measure.what.rate * dot(uncensored, WIDTHS) / dot(uncensored, np.diff(measure.patient_scale))
+        usual = (
+            measure.outcome_plan.rate
+            * dot(uncensored, WIDTHS)
+            / dot(uncensored, np.diff(measure.patient_scale))
+        )
 
         lived, scaled = followed.lived, on_scale(treated, followed.lived, measure.patient_scale)
         by_row, seen = _expected(

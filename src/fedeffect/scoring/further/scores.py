@@ -145,7 +145,7 @@ class _Outcome:
 
     def fit(self) -> MeanModel | _TimedModel:
         measure, rows = self._measure, self._rows
-        if measure.what.kind != "survival":
+        if measure.outcome_plan.kind != "survival":
             return MeanModel.fit(measure, self._predictors, self._treated, self._values, self._known)
         hazard = HazardModel.fit(measure, self._predictors, rows.competing, self._treated, self._followed)
         sample = self._timed(hazard, rows.fitted.weights * self._recording_weights)
@@ -165,9 +165,9 @@ class _Outcome:
         sums["patients"] = rows.patients(rows.inside & known)
         if measure.plan.rows_each > 1:
             sums["absent"] = crude_sum(measure.plan, rows, ~known)
-        if measure.what.kind == "binary":
+        if measure.outcome_plan.kind == "binary":
             sums["events"] = crude_sum(measure.plan, rows, known & (self._values != 0))
-        if measure.what.has_blanks:
+        if measure.outcome_plan.has_blanks:
             sums["unrecorded"] = unrecorded_sums(measure, population, known, self.chances)
         if measure.borrows_course:
             sums |= tilt_sums(measure, rows.only(known), scored)
@@ -177,7 +177,7 @@ class _Outcome:
         if isinstance(model, MeanModel):
             means = model.means(self._predictors)
             return untimed_outcome(
-                self._measure.what, self._treated, self._values, self._known, means, self.chances
+                self._measure.outcome_plan, self._treated, self._values, self._known, means, self.chances
             )
         timed = self._timed(model.hazard, weights * self._recording_weights)
         scored = model.score.of(timed, self._rows.imputation(self._end))
@@ -200,7 +200,7 @@ class _Outcome:
 
     @cached_property
     def _recording_weights(self) -> Floats:
-        return recording_weights(self._measure.what, self._treated, self._known, self.chances)
+        return recording_weights(self._measure.outcome_plan, self._treated, self._known, self.chances)
 
     @cached_property
     def _values(self) -> Floats:

@@ -7,7 +7,7 @@ from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.row_sums import Whole, masked_sums, rounded
 from fedeffect.messages.score import sealed
-from fedeffect.messages.score.plan import FURTHEST, Measure, ScorePlan
+from fedeffect.messages.score.plan import CLIP_FACTOR, Measure, ScorePlan
 from fedeffect.messages.score.sealed import BINS
 from fedeffect.scoring.totals.measures import Modelled, counted
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
@@ -37,7 +37,7 @@ def check_sums(
         followed[sealed.REACHED] = block.ending == np.uint8(Ending.HORIZON)
 
     squares = np.square(outcome.residual) * outcome.recorded * rows.inside
-    squares = rows.held(squares, squares, np.full(2, FURTHEST * sealed.error_noise(plan)))
+    squares = rows.held(squares, squares, np.full(2, CLIP_FACTOR * sealed.error_noise(plan)))
     errors = np.square(block.treated - propensity) * before, squares
 
     unlikely = in_tails(plan, propensity) & block.matched
@@ -71,7 +71,7 @@ def unrecorded_sums(measure: Measure, rows: WeightedRows, known: Mask, chances: 
     """`chances` are each row's, in either arm, of having its outcome recorded."""
     if chances is None:
         return np.zeros(4, np.int64)
-    unlikely = chances < sealed.TAILS[0] * measure.what.recorded
+    unlikely = chances < sealed.TAILS[0] * measure.outcome_plan.recorded
     return masked_sums(
         np.array([unlikely, unlikely & rows.arms & known]), counted(measure.plan, rows)
     ).ravel()

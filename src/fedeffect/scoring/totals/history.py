@@ -12,14 +12,15 @@ from fedeffect.messages.learner.sparse.columns import distances
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score import history_balance
-from fedeffect.messages.score.plan import FURTHEST, ScorePlan
+from fedeffect.messages.score.plan import CLIP_FACTOR, ScorePlan
 from fedeffect.messages.sums import Layout, Vector
 
 
 def balance_entries(
     plan: ScorePlan, model: SparseModel, source: CohortHistory, cohort: Cohort, models: SiteFit
 ) -> Vector:
-    """The end of the Score round's vector. No patient moves a contrast by over `FURTHEST` times its noise."""
+    """The end of the Score round's vector. No patient moves a contrast by over `CLIP_FACTOR` times its
+    noise."""
     scales = history_balance.arm_scales(plan)
     noise = history_balance.flag_noise(model)
     negated = np.append(history_balance.is_negated(floats(model.shares) * SHARE_UNIT), False)
@@ -42,7 +43,7 @@ def balance_entries(
             of_all[model.checked] = of_checked[:-1]
             return flags.row_sums(of_all) + int(of_checked[-1])
 
-        furthest = FURTHEST * source.shares(start, stop) / distances(row_sums, noise, negated)
+        furthest = CLIP_FACTOR * source.shares(start, stop) / distances(row_sums, noise, negated)
         whole = rounded(values.clip(-furthest, furthest))
         everyone = summed(whole)[:, None]
         sums = np.hstack([flags.column_sums(whole)[:, model.checked], everyone])

@@ -10,23 +10,23 @@ from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score import sealed
+from fedeffect.messages.score.pilot import effect_limits
 from fedeffect.messages.score.plan import (
+    CLIP_FACTOR,
     FINE_EDGES,
-    FURTHEST,
     LATE,
     Heaviest,
     Measure,
     OutcomePlan,
     ScorePlan,
-    Swing,
+    SumKind,
 )
-from fedeffect.messages.score.swings import effect_limits
 from fedeffect.messages.sums import COUNT_NOISE
 from fedeffect.scoring.totals.clock import Clock
+from fedeffect.scoring.totals.contributions import Contributions
 from fedeffect.scoring.totals.hazards import cells_of
 from fedeffect.scoring.totals.intervals import intervals_of
 from fedeffect.scoring.totals.ratios import ratio_sums
-from fedeffect.scoring.totals.swings import Swings
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 from fedeffect.study.conditions import Mask
 
@@ -76,54 +76,58 @@ def recording_weights(what: OutcomePlan, treated: Mask, known: Mask, chances: Fl
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     members = rows.members
     weights = rows.weights * outcome.recorded
-    if measure.has_swings:
-        members, weights, sums = _within_swings(measure, rows, outcome, weights)
+    if measure.has_sum_bounds:
+        members, weights, sums = _within_bounds(measure, rows, outcome, weights)
     else:
         if rows.has_repeats:  # the noise allows for so many rows only if their predictions are near the mean
-            away = rows.members * np.abs(outcome.means - measure.what.mean).max(axis=0) / measure.what.reach
+            away = (
+                rows.members
+                * np.abs(outcome.means - measure.outcome_plan.mean).max(axis=0)
+                / measure.outcome_plan.reach
+            )
             room = rows.room(away, np.full(2, measure.most_predicted))
             share = np.minimum(rows.share_within(measure.most_members), room)
             members = members * share
             weights *= share
         sizes = weights * np.maximum(np.abs(outcome.residual), measure.unexplained)
-        weights = rows.held(weights, sizes, measure.score_furthest)
+        weights = rows.held(weights, sizes, measure.score_bound)
         sums = {}
-    described = rows.held(weights, weights, FURTHEST * measure.rows_noise)
+    described = rows.held(weights, weights, CLIP_FACTOR * measure.rows_noise)
     own = np.zeros(len(members)), weights * outcome.residual, described
     return sums | {"means": ratio_sums(rows, own, (members, outcome.means))}
 
 
-def _within_swings(
+def _within_bounds(
     measure: Measure, rows: WeightedRows, outcome: Modelled, weights: Floats
 ) -> tuple[Floats, Floats, Named]:
     """The members and weights that may count in the arms' sums, and the sums of the arms' difference."""
-    swings = Swings(measure, rows)
-    share = swings.kept(Swing.ROWS, rows.members[None])
+    contributions = Contributions(measure, rows)
+    share = contributions.kept(SumKind.ROWS, rows.members[None])
     members = rows.members * share
     sizes = np.maximum(np.abs(outcome.residual), measure.unexplained)
-    weights = np.minimum(weights, rows.of_own_arm(measure.if_even.score_furthest) / sizes) * share
-    scores = members * (outcome.means - measure.what.mean) + rows.arms * (weights * outcome.residual)
+    weights = np.minimum(weights, rows.of_own_arm(measure.if_even.score_bound) / sizes) * share
+    scores = members * (outcome.means - measure.outcome_plan.mean) + rows.arms * (weights * outcome.residual)
     effects = scores[1] - scores[0]
 
     centred = (effects - members * measure.usual_effect)[None]
     if measure.is_headline and any(measure.plan.features):
-        swings.kept(Swing.PULL, centred)
-    kept = swings.kept(Swing.EFFECTS, centred)
+        contributions.kept(SumKind.PULL, centred)
+    kept = contributions.kept(SumKind.EFFECTS, centred)
     sums: Named = {}
     if measure.has_effects:
         as_one_arm = replace(rows, treated=np.ones_like(rows.treated))
         sums["effects"] = ratio_sums(as_one_arm, (members * kept, effects * kept, members * kept))
-    if measure.plan.is_rehearsal:
+    if measure.plan.is_pilot:
         most = rounded(effect_limits(measure))[:, None]
         sums["effect"] = summed(
             rows.by_patient(
                 rounded(floats([members, effects]) * rows.share_within(measure.if_even.most_members))
             ).clip(-most, most)
         )
-    kept = swings.kept(Swing.MEANS, scores)
+    kept = contributions.kept(SumKind.MEANS, scores)
     if not measure.has_hazards:  # whose sums measure the weights
-        swings.kept_in_own_arm(Swing.WEIGHTS, rows.evened(measure.heaviest).weights)
-    return members * kept, weights * kept, sums | swings.sums
+        contributions.kept_in_own_arm(SumKind.WEIGHTS, rows.evened(measure.heaviest).weights)
+    return members * kept, weights * kept, sums | contributions.sums
 
 
 @fused
@@ -137,18 +141,18 @@ def last_interval(lived: Floats) -> Places:
 def hazard_sums(measure: Measure, rows: WeightedRows, follow_up: FollowUp) -> Named:
     """Weighted events and time at risk: in all for their variance, and by interval for their course."""
     sums, (time_at_risk, events, endings) = _hazard_sums(measure, rows, follow_up)
-    if not measure.has_swings:
+    if not measure.has_sum_bounds:
         return sums
-    swings = Swings(measure, rows)
+    contributions = Contributions(measure, rows)
     terms = {
-        Swing.WEIGHTS: rows.weights,
-        Swing.RATES: events - measure.usual_rate * time_at_risk,
-        Swing.ENDINGS: endings,
+        SumKind.WEIGHTS: rows.weights,
+        SumKind.RATES: events - measure.usual_rate * time_at_risk,
+        SumKind.ENDINGS: endings,
     }
-    kept = floats([swings.kept_in_own_arm(*each) for each in terms.items()]).min(axis=0)
+    kept = floats([contributions.kept_in_own_arm(*each) for each in terms.items()]).min(axis=0)
     if kept.min(initial=1.0) < 1:
         sums, _ = _hazard_sums(measure, replace(rows, weights=rows.weights * kept), follow_up)
-    return sums | swings.sums
+    return sums | contributions.sums
 
 
 def _hazard_sums(
@@ -222,13 +226,13 @@ def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     places, tilt = outcome.tilt
     struck = rows.take(places)
     slopes = tilt[sealed.SLOPE] / sealed.SLOPE_UNIT * struck.weights * outcome.recorded[places]
-    most = FURTHEST * measure.lateness_noise
+    most = CLIP_FACTOR * measure.lateness_noise
     lateness = (struck.held(each, np.abs(each), 2 * most) for each in tilt[sealed.SCORE :] * struck.inside)
-    members = rows.held(rows.members, rows.members, FURTHEST * sealed.uncarried_noise(measure))
+    members = rows.held(rows.members, rows.members, CLIP_FACTOR * sealed.uncarried_noise(measure))
     return {
         "uncarried": _uncarried(members, outcome.means, outcome.uncarried[..., None]).ravel(),
         "unseen": masked_sums(
-            struck.arms, struck.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_furthest)
+            struck.arms, struck.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_bound)
         ),
         "lateness": np.concatenate([masked_sums(struck.arms, each) for each in lateness]),
     }
@@ -243,16 +247,16 @@ def _uncarried(members: Floats, risks: Floats, factors: Floats) -> Whole:
 
 def imbalance_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
     """The part "imbalance". Where weights are limited, the outcome's model makes up the rest."""
-    most = tuple(measure.if_even.score_furthest.tolist())
+    most = tuple(measure.if_even.score_bound.tolist())
     gaps = (rows.arms * rows.weights - rows.members) * np.minimum(rows.affordable(Heaviest(most, most)), 1.0)
-    terms = rows.by_patient(rounded(floats([gaps, gaps * (outcome.means - measure.what.mean)])))
-    furthest = rounded(FURTHEST * sealed.imbalance_noise(measure))[..., None]
+    terms = rows.by_patient(rounded(floats([gaps, gaps * (outcome.means - measure.outcome_plan.mean)])))
+    furthest = rounded(CLIP_FACTOR * sealed.imbalance_noise(measure))[..., None]
     return summed(terms.clip(-furthest, furthest).reshape(4, -1))
 
 
 def evidence_sums(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     """From (kinds, rows): each row's part in how far a refinement of the models moved the effect."""
-    furthest = float(rounded(floats(FURTHEST * measure.evidence_noise)))
+    furthest = float(rounded(floats(CLIP_FACTOR * measure.evidence_noise)))
     return _summed_within(rows.by_patient(_rounded_inside(evidence, rows.inside)), furthest)
 
 
@@ -269,7 +273,7 @@ def _summed_within(whole_values: Floats, furthest: float) -> Whole:
 def counted(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask | None = None) -> Floats:
     """Each row's value, or 1, lowered so that no patient counts for more than a count's noise can hide."""
     inside = floats(rows.inside if values is None else values * rows.inside)
-    return rows.held(inside, inside, np.full(2, FURTHEST * COUNT_NOISE * plan.rows_hidden))
+    return rows.held(inside, inside, np.full(2, CLIP_FACTOR * COUNT_NOISE * plan.rows_hidden))
 
 
 def crude_sum(plan: ScorePlan, rows: WeightedRows, values: Floats | Mask) -> Whole:

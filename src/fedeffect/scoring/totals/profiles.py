@@ -17,7 +17,7 @@ from fedeffect.learner.interface import Fitted
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.effect_features import UNIT, EffectFeatures
 from fedeffect.messages.score.effect_traits import Bins, Trait
-from fedeffect.messages.score.plan import FURTHEST, LEAST_NOISE, ScorePlan
+from fedeffect.messages.score.plan import CLIP_FACTOR, LEAST_NOISE, ScorePlan
 from fedeffect.scoring.totals.checks import in_tails
 from fedeffect.scoring.totals.measures import Modelled
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
@@ -49,7 +49,7 @@ def profile_sums(
     """Whole numbers, which `profile_parts` reads. A site's own plan shares the network's sums."""
     plan = plans[0]
     places = features.places(bins)
-    share = rows.share_within(FURTHEST * LEAST_NOISE * plan.rows_hidden)
+    share = rows.share_within(CLIP_FACTOR * LEAST_NOISE * plan.rows_hidden)
     members = rows.members * share
     weights = rows.weights * outcome.recorded * share
     effects = outcome.means[1] - outcome.means[0]
@@ -71,9 +71,9 @@ def profile_sums(
         unlimited = its_weights * residual * (2.0 * its_rows.treated - 1)
 
         for each in plans:
-            furthest = FURTHEST * sealed.profile_noise(each)
+            furthest = CLIP_FACTOR * sealed.profile_noise(each)
             if each.has_frequent_patients:
-                of_row = FURTHEST * sealed.profile_noise(each.headline.if_even.plan)
+                of_row = CLIP_FACTOR * sealed.profile_noise(each.headline.if_even.plan)
                 errors = unlimited * of_row / np.maximum(sizes, of_row)
             else:
                 errors = its_rows.held(unlimited, sizes, np.full(2, furthest))
@@ -104,7 +104,7 @@ def profile_sums(
 
 def profile_parts(plan: ScorePlan, sums: Named) -> dict[str, Floats]:
     plain, every, _ = plan.features
-    furthest = FURTHEST * sealed.profile_noise(plan)
+    furthest = CLIP_FACTOR * sealed.profile_noise(plan)
     gram = sums["gram"].reshape(every, every) / (UNIT * UNIT)
     pull, mix = sums["pulls"].reshape(2, -1) / (UNIT * ONE)
     if plan.is_own:
@@ -141,7 +141,7 @@ def _unlikely(plan: ScorePlan, fitted: Fitted) -> Mask:
 def _leverage_unit(plan: ScorePlan) -> float:
     """In a very large study, the most that a patient may add would round a usual one to nothing."""
     usual = float(plan.headline.usual_weight.max()) * plan.outcomes[0].reach
-    return min(FURTHEST * sealed.profile_noise(plan), _FINEST_LEVERAGE * usual)
+    return min(CLIP_FACTOR * sealed.profile_noise(plan), _FINEST_LEVERAGE * usual)
 
 
 def _scaled(values: Shorts, factors: Floats) -> NDArray[np.float32]:

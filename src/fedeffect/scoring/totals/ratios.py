@@ -44,7 +44,7 @@ def _cluster_products(units: Floats, measure: Measure, limits: Limits) -> Floats
     noise of their own before they are multiplied, and its variance is taken off again.
     """
     usual = 2 * measure.cluster_weight
-    is_large = (units[-2:] > np.maximum(usual, measure.furthest)[:, None]).any(axis=0)
+    is_large = (units[-2:] > np.maximum(usual, measure.clip_bound)[:, None]).any(axis=0)
     deviations = np.tile(measure.noise, 3)[:, None] * (is_large * protection_of(limits).noise_scale)
     noise = Noise(limits, b"clusters", units.tobytes(), deviations.tobytes())
     blurred = units.copy()

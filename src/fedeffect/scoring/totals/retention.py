@@ -31,7 +31,7 @@ class Weighting:
     @classmethod
     def of(cls, measure: Measure, censoring: Censoring, end: Alike = ()) -> "Weighting":
         evening = np.ones((2, len(WIDTHS))) if measure.plan.is_own else censoring.evening(measure)
-        room = measure.if_even.furthest[:, None] / measure.plan.rows_each / evening
+        room = measure.if_even.clip_bound[:, None] / measure.plan.rows_each / evening
         by_arm = floats([loss.balanced(each) for loss, each in zip(censoring.arms, room, strict=True)])
         steepness, scale = by_arm.transpose(1, 2, 0)
         return cls(end, steepness, scale * evening.T, censoring.uncensored(evening))
@@ -57,7 +57,7 @@ def weightings(plan: ScorePlan, ends: Mapping[Alike, Censoring]) -> dict[Alike, 
     groups: dict[tuple[Alike, float, Heaviest], list[Measure]] = {}
     for measure in plan.measures():
         if measure.outcome and measure.has_hazards:
-            key = end_of.get(measure.outcome - 1, ()), measure.what.further_loss, measure.heaviest
+            key = end_of.get(measure.outcome - 1, ()), measure.outcome_plan.further_loss, measure.heaviest
             groups.setdefault(key, []).append(measure)
     found: dict[Alike, Weighting] = {}
     for (end, further_loss, _), measures in groups.items():

@@ -148,7 +148,7 @@ class RiskScore:
 
     @classmethod
     def fit(cls, measure: Measure, losses: Sequence[Loss], imputing: Imputing, sample: Timed) -> "RiskScore":
-        room = measure.if_even.score_furthest / measure.plan.rows_each
+        room = measure.if_even.score_bound / measure.plan.rows_each
         lateness = map(_lateness, sample.prospects.scale, measure.uncensored)
         most_rows = _CARRYING_ROWS if measure.outcome else len(sample.treated)
         carrying = (

@@ -20,7 +20,7 @@ _LARGEST = 64.0  # usual patients at a bound
 
 def _gain(plan: ScorePlan) -> float:
     """What brings an error to 13 bits. One that is cut makes the covariance err low."""
-    furthest = max(float(measure.furthest.max()) for measure in plan.subgroups())
+    furthest = max(float(measure.clip_bound.max()) for measure in plan.subgroups())
     usual = float(plan.headline.usual_weight.max()) * plan.outcomes[0].reach
     return whole.GRAM_LIMIT / min(furthest, _LARGEST * usual)
 
@@ -28,7 +28,7 @@ def _gain(plan: ScorePlan) -> float:
 def shared_sums(plan: ScorePlan, block: Block, scored: Sequence[tuple[WeightedRows, Modelled]]) -> Whole:
     """The rows come as each subgroup's models score them."""
     gain = _gain(plan)
-    furthest = floats([[measure.furthest.max()] for measure in plan.subgroups()])
+    furthest = floats([[measure.clip_bound.max()] for measure in plan.subgroups()])
     most = np.minimum(furthest * gain, whole.GRAM_LIMIT).astype(np.int16)
     everyone = scored[0][0]
     signed_gain = everyone.of_own_arm(floats([-gain, gain]))

@@ -34,9 +34,9 @@ from fedeffect.site.access.budget import Budget, is_charged, occasion_of, opened
 from fedeffect.site.access.more_noise import MoreNoise
 from fedeffect.site.access.policy import ROLES, Policy, Release
 from fedeffect.site.database import Database
+from fedeffect.site.release.log_tail import LogTail
 from fedeffect.site.release.outbox import Outbox
 from fedeffect.site.release.release_log import Kind, ReleaseLog
-from fedeffect.site.release.witness import Witness
 from fedeffect.site.tasks.stopwatch import coarse_s
 from fedeffect.study.model import Question
 from fedeffect.study.roles import selection_of
@@ -115,8 +115,8 @@ class Gate:
         self._site, self.log = site, log
         self._outbox, self._budget = Outbox(database), Budget(database)
         self._approvals, self._writing = Approvals(database, rejected), threading.Lock()
-        self._witness = Witness(database)
-        self._witness.mark_any_gap(log)
+        self._log_tail = LogTail(database)
+        self._log_tail.mark_any_gap(log)
         last = log.time_when_opened  # rounded down to a second
         self._budget.note_upgrade(datetime.fromisoformat(last).timestamp() + 1 if last else 0)
 
@@ -137,7 +137,7 @@ class Gate:
             self.log.append(
                 envelope.kind, envelope.body, envelope.note, envelope.task, envelope.computed_s, parcel
             )
-            self._witness.note(self.log.head)
+            self._log_tail.note(self.log.head)
         if isinstance(outgoing, ProposedRefusal):
             self._budget.note_answered(outgoing.task.study, is_refusal=True)
         elif isinstance(outgoing, ProposedSummary) and is_charged(outgoing.request):

@@ -15,7 +15,7 @@ from fedeffect.cohort.store import WorkStore
 from fedeffect.dictionary.lines import add, assignment
 from fedeffect.dictionary.usual_names import AGE, SEX, is_named_for
 from fedeffect.disclosure.decisions import is_enough
-from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.messages.request import Header
 from fedeffect.site.access.policy import Policy
@@ -47,7 +47,7 @@ def check(
             "The dictionary's identifier is an ordinary column here. The hospital must copy its line "
             "`identifier` to [source] in site.toml."
         )
-    if dictionary.row_for(site_mark(site)) == "patient":
+    if dictionary.row_for(site_hash(site)) == "patient":
         return
     used = frozenset(column for _, column in uses(header.question))
     others = table.kinds.keys() - used

@@ -46,7 +46,7 @@ def _judged(request: PooledScore, summaries: tuple[tuple[str, Message], ...]) ->
     reversals = Reversals.of(request.header, sites.traits, len(summaries), sides(sites), in_cluster)
     sites = replace(sites, by_policy=reversals.by_policy)
     sites = sites.given([*reversals.findings, *impossible_risks(sites.effects)])
-    arms = request.plan.headline.whom.rows
+    arms = request.plan.headline.population_plan.rows
     sites = sites.given(sites.missing.findings(sites.verdicts.sites("agreeing"), min(arms) / sum(arms)))
     findings, has_majority = unlike_effects(sites, reversals.doubts)
     if not has_majority:

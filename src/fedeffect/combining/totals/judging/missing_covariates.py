@@ -16,7 +16,7 @@ from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.exact.message import Message
-from fedeffect.messages.cohort.conventions import site_mark
+from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.gaps import Gap, gaps_of, shares_of
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.study.derived import sources
@@ -192,4 +192,4 @@ def _is_never_measured(request: PooledScore, site: str, covariate: int) -> bool:
 def _notes(request: PooledScore, site: str, covariate: int) -> set[str | None]:
     question = request.question
     columns = sources([question.covariates[covariate]], formulas(question))
-    return {request.header.dictionary.entry(column).at.get(site_mark(site)) for column in columns}
+    return {request.header.dictionary.entry(column).at.get(site_hash(site)) for column in columns}

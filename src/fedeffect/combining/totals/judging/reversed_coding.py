@@ -19,7 +19,7 @@ from fedeffect.combining.transfer.evidence import Flags
 from fedeffect.combining.transfer.heterogeneity import between_sites, median_of_others
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.maths import Floats, floats, log, total
-from fedeffect.messages.cohort.conventions import REVERSED, site_mark
+from fedeffect.messages.cohort.conventions import REVERSED, site_hash
 from fedeffect.messages.learner.regressions import OUTCOME, TREATMENT
 from fedeffect.messages.request import Header
 from fedeffect.messages.score.traits import PREDICTORS, patients_read
@@ -78,7 +78,7 @@ class Reversals:
             if label == OUTCOME and header.question.outcome_type != "continuous":
                 odds = np.maximum(odds, vote.odds_by_rate())
             for at, site in enumerate(traits):
-                if entry.is_checked_at(site_mark(site)):
+                if entry.is_checked_at(site_hash(site)):
                     continue
                 found.doubts[site] = max(found.doubts[site], float(odds[at] / vote.sure_odds))
                 if label == TREATMENT:

@@ -155,7 +155,7 @@ class UnadjustedBias:
         # Where sites truly differ, setting sound ones aside would move the headline too.
         by_spread = self._between * self._concentration(_sites(self.both))
         errors = _share(unadjusted, adjusted) * bias / math.sqrt(np.square(both.standard_error) + by_spread)
-        if bias < _LITTLE * main.what.spread or errors < _OFF_CENTRE:
+        if bias < _LITTLE * main.outcome_plan.spread or errors < _OFF_CENTRE:
             return False
         probability = self.of_measure(main).probability
         return probability > _LIKELY and probability * errors * errors > _WORTH_LEAVING * (1 - probability)
@@ -204,10 +204,12 @@ class UnadjustedBias:
     def _of_measure(self, measure: Measure) -> Weighed:
         figure = partial(Reading.while_followed, measure=measure)
         if measure.outcome:  # no model tells how much of its gap is the sites' mix of patients
-            return replace(self.of_figure(figure, measure.what.spread), correction=0.0)
+            return replace(self.of_figure(figure, measure.outcome_plan.spread), correction=0.0)
         foreseen = self._foreseen
         # A subgroup may hold all of it.
-        most = foreseen.most * math.sqrt(sum(measure.plan.headline.whom.rows) / sum(measure.whom.rows))
+        most = foreseen.most * math.sqrt(
+            sum(measure.plan.headline.population_plan.rows) / sum(measure.population_plan.rows)
+        )
         unadjusted, adjusted = (
             self._headlines if measure.is_headline else map(figure, (self.unadjusted, self.adjusted))
         )

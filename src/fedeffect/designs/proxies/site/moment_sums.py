@@ -13,7 +13,7 @@ from fedeffect.designs.proxies.terms import CONSTANT, OUTCOME, Terms
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.learner.request import LEADING_ROWS
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.scoring.totals.weighted import Named, added
 from fedeffect.study.conditions import Mask
 
@@ -111,19 +111,19 @@ def _block_sums(expansion: Expansion, block: Block, inside: Mask, fitted: Fitted
 
     terms = in_own_arm(rows.terms, treated)
     sizes = weights * total(terms * terms, 0) / in_own_arm(plan.gram_noise, treated)
-    weights = weights * _kept(block, sizes, room * FURTHEST)
+    weights = weights * _kept(block, sizes, room * CLIP_FACTOR)
     factors = np.rint(terms * np.sqrt(weights) * _UNIT)
     limited = np.rint(weights * _kept(block, weights, room * HEAVIEST) * _UNIT)
 
     linear = terms[: plan.terms.linear]
     even = standing * rows.even_share
-    even = even * _kept(block, even * total(linear * linear, 0) / plan.even_noise, room * FURTHEST)
+    even = even * _kept(block, even * total(linear * linear, 0) / plan.even_noise, room * CLIP_FACTOR)
     even_factors = np.rint(linear * np.sqrt(even) * _UNIT)
 
     gaps = rows.terms * ((1 - arms * standing) / plan.usual_odds[:, None])[:, None]
     gaps[:, OUTCOME] = 0.0
     sizes = np.sqrt(total(total(gaps * gaps, 1) / np.square(plan.gap_noise)[:, None], 0))
-    gaps = np.rint(gaps * _kept(block, sizes, room * FURTHEST) * (_UNIT * _UNIT)).astype(np.int64)
+    gaps = np.rint(gaps * _kept(block, sizes, room * CLIP_FACTOR) * (_UNIT * _UNIT)).astype(np.int64)
 
     size = plan.terms.size
     shapes = {"gram": (size, size), "gap": (size,), "squared weights": (), "patients": (), "outside": ()}

@@ -14,7 +14,7 @@ from fedeffect.exact.maths import Floats, log
 from fedeffect.exact.rows import Shorts
 from fedeffect.exact.sparse import SparseFlags, Whole
 from fedeffect.messages.learner.problem import BLANK, CODE_UNIT, Covariate
-from fedeffect.messages.score.plan import FURTHEST
+from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.study.omop.events import Cells
 
 _BANDS = 12  # of a number, each half a standard deviation wide. A blank has one more
@@ -85,5 +85,5 @@ def distances(row_sums: RowSums, noise: Floats, negated: NDArray[np.bool_] | boo
 
 
 def discretion(row_sums: RowSums, noise: Floats) -> Floats:
-    """Each row's weight, which is under 1 where its flags would move the sums by more than `FURTHEST`."""
-    return FURTHEST / np.maximum(distances(row_sums, noise), FURTHEST)
+    """Each row's weight, which is under 1 where its flags would move the sums by more than `CLIP_FACTOR`."""
+    return CLIP_FACTOR / np.maximum(distances(row_sums, noise), CLIP_FACTOR)

@@ -1,4 +1,4 @@
-"""From a rehearsal's totals to the limits on patients' swings."""
+"""From a pilot round's totals to the limits on patients' contributions."""
 
 import math
 
@@ -7,8 +7,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, total
-from fedeffect.messages.score.plan import Measure, ScorePlan, Swing
-from fedeffect.messages.score.swings import RUNGS
+from fedeffect.messages.score.pilot import RUNGS
+from fedeffect.messages.score.plan import Measure, ScorePlan, SumKind
 from fedeffect.planning.score_plan import Counted, tidy
 
 _FEW = 4.0
@@ -20,31 +20,31 @@ _WORTH_SENDING = 1.3
 _SURE = 3.0  # standard deviations of the noise
 
 
-def rehearsed(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan:
-    """The plan with its limits, or else with effects to centre another rehearsal on.
+def after_pilot(plan: ScorePlan, counted: Counted, *, is_whole: bool) -> ScorePlan:
+    """The plan with its limits, or else with effects to centre another pilot round on.
 
-    Unless the rehearsal `is_whole`, the sites that missed it get room for all of a patient's rows.
+    Unless the pilot round `is_whole`, the sites that missed it get room for all of a patient's rows.
     """
     assert plan.repeats
     measures = plan.measures()
     limits = [_limits(each, counted) for each in measures]
-    repeats = replace(plan.repeats, most_rows=_most_rows(plan.headline, float(limits[0][Swing.ROWS, 0])))
+    repeats = replace(plan.repeats, most_rows=_most_rows(plan.headline, float(limits[0][SumKind.ROWS, 0])))
     if not repeats.effects:
         repeats = replace(repeats, effects=tidy([_effect(each, counted) for each in measures]))
         if is_whole and any(map(_is_large, measures, repeats.effects or (), limits)):
             return replace(plan, repeats=repeats)
     if not is_whole:
         limits = [its.clip(each.room_for_rows) for each, its in zip(measures, limits, strict=True)]
-    swings = tuple(tidy(each.ravel()) for each in limits)
-    repeats = replace(repeats, swings=swings)
+    bounds = tuple(tidy(each.ravel()) for each in limits)
+    repeats = replace(repeats, sum_bounds=bounds)
     places = (at for at, each in enumerate(replace(plan, repeats=repeats).measures()) if _cancels(each))
     return replace(plan, repeats=replace(repeats, with_effects=tuple(places) or UNSET))
 
 
 def _cancels(measure: Measure) -> bool:
     """Whether the arms' difference needs far less noise than the two arms would give it."""
-    apart = math.sqrt(total(np.square(measure.swings[Swing.MEANS])))
-    return bool(apart > _WORTH_SENDING * measure.swings[Swing.EFFECTS, 0])
+    apart = math.sqrt(total(np.square(measure.sum_bounds[SumKind.MEANS])))
+    return bool(apart > _WORTH_SENDING * measure.sum_bounds[SumKind.EFFECTS, 0])
 
 
 def _limits(measure: Measure, counted: Counted) -> Floats:
@@ -54,10 +54,10 @@ def _limits(measure: Measure, counted: Counted) -> Floats:
     is_reached = np.ones(counts.shape, bool)
     is_reached[..., 1:] = np.logical_and.accumulate(counts >= sure, axis=-1)[..., :-1]
     limits: Floats = (RUNGS * np.sqrt(np.sqrt(counts.clip(0.0) * is_reached / _FEW))).max(axis=-1)
-    limits[Swing.ROWS :] = limits[Swing.ROWS :, :1]
+    limits[SumKind.ROWS :] = limits[SumKind.ROWS :, :1]
     limits = limits.clip(1.0)
-    limits[Swing.ROWS] *= np.minimum(limits[Swing.ROWS], _MARGIN)
-    outcomes = [Swing.MEANS, Swing.EFFECTS]
+    limits[SumKind.ROWS] *= np.minimum(limits[SumKind.ROWS], _MARGIN)
+    outcomes = [SumKind.MEANS, SumKind.EFFECTS]
     limits[outcomes] *= np.minimum(limits[outcomes], _OUTCOMES_MARGIN)
     return limits
 
@@ -65,7 +65,7 @@ def _limits(measure: Measure, counted: Counted) -> Floats:
 def _most_rows(headline: Measure, limit: float) -> float:
     """The Census sees only what a dozen patients share, so counts may need more room than it gave."""
     needed = limit / _MARGIN
-    rows = headline.least_swings[Swing.ROWS, 0] * needed * (needed > 1)
+    rows = headline.least_sum_bounds[SumKind.ROWS, 0] * needed * (needed > 1)
     return tidy([max(headline.plan.most_rows, rows)])[0]
 
 
@@ -80,6 +80,6 @@ def _effect(measure: Measure, counted: Counted) -> float:
 
 
 def _is_large(measure: Measure, effect: float, limits: Floats) -> bool:
-    """Whether to centre on it changes much of a frequent patient's swing."""
-    most = limits * measure.least_swings
-    return bool(abs(effect) * most[Swing.ROWS, 0] > most[Swing.EFFECTS, 0] / 2)
+    """Whether to centre on it changes much of a frequent patient's contribution."""
+    most = limits * measure.least_sum_bounds
+    return bool(abs(effect) * most[SumKind.ROWS, 0] > most[SumKind.EFFECTS, 0] / 2)

@@ -6,7 +6,7 @@ from fedeffect.site.database import Database
 from fedeffect.site.release.release_log import Head, LogBroken, ReleaseLog, once_had
 
 
-class Witness:
+class LogTail:
     def __init__(self, database: Database) -> None:
         self._database = database
 

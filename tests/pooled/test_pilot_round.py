@@ -14,10 +14,10 @@ from fedeffect.local.inprocess import run_study
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of, with_header
-from fedeffect.messages.score.plan import LEAST_NOISE, Swing
-from fedeffect.messages.score.swings import rehearsal_layout
+from fedeffect.messages.score.pilot import pilot_layout
+from fedeffect.messages.score.plan import LEAST_NOISE, SumKind
 from fedeffect.messages.summaries import sealed_layout, unsealed_layout
-from fedeffect.planning.rehearsed import rehearsed
+from fedeffect.planning.pilot import after_pilot
 from fedeffect.planning.score_plan import Counted
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -127,12 +127,12 @@ def test_a_few_patients_with_very_many_rows_count_in_full(count, rows, is_stated
     assert abs(bias) < 0.007 and abs(lost) < 250
 
 
-def test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients():
+def test_a_site_that_misses_the_pilot_has_room_for_its_frequent_patients():
     def room(draw):
         plan = header_of(studied("binary", True, 1.0, draw).request).totals
-        plan = structs.replace(plan, repeats=structs.replace(plan.repeats, swings=UNSET))
-        headline = rehearsed(plan, Counted(rehearsal_layout(plan), []), is_whole=False).headline
-        return min(headline.most_members, headline.score_furthest.min())
+        plan = structs.replace(plan, repeats=structs.replace(plan.repeats, sum_bounds=UNSET))
+        headline = after_pilot(plan, Counted(pilot_layout(plan), []), is_whole=False).headline
+        return min(headline.most_members, headline.score_bound.min())
 
     rooms = [room(draw) for draw in range(5)]
     assert rooms[0] > 300 and np.median(rooms) > 300
@@ -144,7 +144,7 @@ def test_a_site_with_one_row_a_patient_has_no_noise_for_the_others_frequent_pati
     finished = Hospitals(sites).run(STUDY | {"outcome": "bleed", "outcome_type": "binary"})
     asked = PooledScore.read(finished.request)
     single, repeating = (asked.own_plan(finished.summaries[site]).headline for site in sites)
-    rows = np.array(single.whom.rows)
+    rows = np.array(single.population_plan.rows)
     assert single.score_noise == pytest.approx(math.sqrt(2) * LEAST_NOISE * rows.sum() / rows)
     assert repeating.most_members > 100
 
@@ -173,12 +173,14 @@ def test_a_small_site_that_does_not_seal_has_the_same_sums_as_the_network(limit)
     request = studied("binary", True, 1.0, 0).request
     plan = header_of(request).totals
     many = [structs.replace(each, rows=(99 * each.rows[0], 99 * each.rows[1])) for each in plan.populations]
-    plan = structs.replace(plan, populations=tuple(many), repeats=structs.replace(plan.repeats, swings=UNSET))
-    layout = rehearsal_layout(plan)
+    plan = structs.replace(
+        plan, populations=tuple(many), repeats=structs.replace(plan.repeats, sum_bounds=UNSET)
+    )
+    layout = pilot_layout(plan)
     sums = {each.name: np.zeros(each.shape) for each in layout.parts}
-    sums["swings 0.0"][Swing.MEANS, 0, 0] = 4 * limit**4
+    sums["swings 0.0"][SumKind.MEANS, 0, 0] = 4 * limit**4
     total = layout.read(layout.pack([100, 100], sums), ("site",), 11, 0.0)
-    plan = rehearsed(plan, Counted(layout, [total]), is_whole=True)
+    plan = after_pilot(plan, Counted(layout, [total]), is_whole=True)
     request = with_header(request, structs.replace(header_of(request), totals=plan))
     small = unsealed_layout(request, Message({}, {"rows": np.array([500])}))
     assert small.size == sealed_layout(request).size
