@@ -52,4 +52,4 @@ A point's share of the move to the doubly robust risk is also limited to three t
 
 Where risky sites stop short, the gap to the doubly robust risk was shared out as patients were censored. But weights make up for the first of them, so middle points were 0.017 too high, as in 0.6.0. With the square of that share they are 0.007 to 0.011 too high.
 
-**Tests.** `tests/pooled/test_short_follow_up.py`.
+**Tests.** `tests/scoring/test_short_follow_up.py`.

@@ -47,7 +47,7 @@ Codes for unknown and filler dates are found by `dictionary/fillers.py`, and oth
 
 ## Evidence
 
-- `tests/omop/test_accounts.py` spoils a hospital in 17 ways that must give the very same counts, and in 41 that must be named. Release 0.6.0 got 6 of the first right, and named 6 of the second. Thirty seeded mixtures, with 1% to all of the patients spoilt, must be named or be right to 5% or 21 patients.
+- `tests/data/omop/test_accounts.py` spoils a hospital in 17 ways that must give the very same counts, and in 41 that must be named. Release 0.6.0 got 6 of the first right, and named 6 of the second. Thirty seeded mixtures, with 1% to all of the patients spoilt, must be named or be right to 5% or 21 patients.
 - Eight designs at three synthetic hospitals, and two at Eunomia, give the same keys and columns as 0.6.0, byte for byte, with `covariate_days` stated. No synthetic hospital has any doubt.
   Eunomia on treatment is warned that its exposures last one day, which is true.
 - A first cohort of 139,060 patients and 180 outcomes, at a synthetic hospital of 575,832 people with 200 MB for the engine, took 27.8 s of processor time, against 13.8 s in 0.6.0 (one run each, on a busy machine).

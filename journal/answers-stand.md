@@ -86,6 +86,6 @@ I first tried to tell such a study by its repeating a plan. A count is simpler, 
 | `test_a_study_is_planned_again_only_if_there_is_time` | `test_a_large_site_that_returns_before_wait_s_is_in_the_first_version` |
 | `test_a_study_returns_to_a_first_plan_whose_sites_have_gone` | `test_sealed_answers_stand_though_their_site_has_gone` |
 | `test_a_first_plan_that_has_published_can_be_totalled_again`, and the outside script `first_plan_loses_envelopes`, which needs a second plan to begin | `test_a_version_with_a_site_that_answered_only_score_and_left_can_be_totalled_again` |
-| `test_an_omop_site_whose_histories_were_not_fitted_is_a_misfit` | `tests/sparse/test_own_steps.py` |
+| `test_an_omop_site_whose_histories_were_not_fitted_is_a_misfit` | `tests/learner/sparse/test_own_steps.py` |
 | The cases `subgroups` and `events` in `test_misfits.py` have a late site that is further from the others | Their old worlds are now in `test_the_plan_has_room_for_a_late_site_with_several_times_the_old_or_the_bleeds`, which checks the figures |
-| `tests/omop/test_faults.py` got one digest by planning again when a restarted site missed a round | The same faults and digest, with sites so sized that no round can close until all are back. It also checks that none missed one |
+| `tests/data/omop/test_faults.py` got one digest by planning again when a restarted site missed a round | The same faults and digest, with sites so sized that no round can close until all are back. It also checks that none missed one |

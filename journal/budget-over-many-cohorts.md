@@ -11,7 +11,7 @@ The case blamed `noise`, which a series raises for variants and not for pairs. R
 | An earlier study's sums were cut down to the new cohort's patients. The few who switched drugs then seemed to be all that two pairs differed by, where hundreds do | Up to 256 of each earlier cohort's other patients count as cover. They do not count in the passes that look for padding | At 300 people: from 9.3 to 2.0. At 150 it is 2.6, and at 800, 1.5 |
 | With several outcomes, the models and the other outcomes cover patients who have had the main one. They were charged as if they did not, so two studies seemed to differ in far more sums than they do | `Cost.modelled` and `Sums.modelled_cohort` | All analysts together, after a week at 8,000 people: from 28.8 to 20.5, of 8 |
 
-Of five campaigns against one patient in `tests/omop/test_budget.py`, four are held within four studies, as in 0.5.0. The one with new comparators is held after five, where it was four. Its fifth study has no partner to be subtracted from yet.
+Of five campaigns against one patient in `tests/site/omop/test_budget.py`, four are held within four studies, as in 0.5.0. The one with new comparators is held after five, where it was four. Its fifth study has no partner to be subtracted from yet.
 A tester tried ten more. All were still held, but eight later than in 0.5.0: at worst after 17 studies for 5, with new comparators and `noise = 4`. By our arithmetic each such pair
 tells about 0.52, so the budget is spent after eight pairs. No reader of real bundles has checked that.
 A flat study's `stop` and `switch` columns were never charged, and now are.

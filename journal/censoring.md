@@ -43,7 +43,7 @@ the Aalen-Johansen estimate to 0.002, even with times in whole months.
 ## Coverage
 
 Three sites of 3,000, 1,500 and 500 rows, with informative censoring and competing death
-(`tests/estimation/pipeline/follow_up.py`), 300 draws:
+(`tests/worlds/follow_up.py`), 300 draws:
 
 | Estimand | Bias, in SEs | Coverage |
 |---|---|---|

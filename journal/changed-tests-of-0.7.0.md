@@ -22,7 +22,7 @@ Each was run, and passes.
 
 | Check | What had happened |
 |---|---|
-| `test_patients_who_are_kept_only_for_another_outcome_add_no_imbalance`, `test_trimming_lessens_the_imbalance` | New tests overwrote their file. They are now in `tests/sparse/test_balance_of_the_cohort.py` |
+| `test_patients_who_are_kept_only_for_another_outcome_add_no_imbalance`, `test_trimming_lessens_the_imbalance` | New tests overwrote their file. They are now in `tests/learner/sparse/test_balance_of_the_cohort.py` |
 | `test_intervals_widen_at_a_jump_and_so_cover_beside_it` | One draw's ratio became the median of four. It now asks for both |
 | `test_a_site_that_misses_the_rehearsal_has_room_for_its_frequent_patients` | The same, with five |
 | `test_hazards_summed_from_an_outcomes_own_rows_equal_those_summed_from_all` | It had rarer events and evener weights. It now has both worlds |
@@ -121,7 +121,7 @@ Figures that are "the author's" were not measured again.
 | `faults_drop_no_site` and `every_study_ends` | They excuse a site that sat out, and a study whose rule needed it | Release 0.6.0 had no sitting out. `sits_out_only_for_cause` replays the studies on a fresh budget, as one analyst's and at the dearest cost. So it finds a needless sit-out in a short run, but none once that budget is spent, not even from a study's twin. The excuse for a failed study had no test of its bounds, and now has one |
 | `Version.is_whole` | A version in which a site sat out has its digest compared with no twin's, and no cold run's | Its bundle is still audited, and its summaries' bytes are still made again |
 | `more_noise` in the audit | As above, it takes the site's word | A needless rise would still change a whole version's digest, which twins and cold runs compare. In other versions nothing would notice |
-| `tests/omop/test_faults.py` | The paused site has 2,000 patients for 800, and wakes only once the killed one is back | **The data and timing were eased.** Release 0.6.0 planned again for a site that missed a round, and so gave the calm digest. That is no longer promised (P2, P28). The test no longer restarts a site while planning can go on without it |
+| `tests/data/omop/test_faults.py` | The paused site has 2,000 patients for 800, and wakes only once the killed one is back | **The data and timing were eased.** Release 0.6.0 planned again for a site that missed a round, and so gave the calm digest. That is no longer promised (P2, P28). The test no longer restarts a site while planning can go on without it |
 | `test_contrasts_and_simultaneous_intervals`, "they share patients" | One draw became a ratio under 0.95 without noise, and a median of seven under 1. Ran: the old form fails, with 1.06 | Weaker for one study, and stricter for the method. The author's count is 3 failures in 20 draws, and 2 before. That is P5's noise in a standard error |
 | The scripted coordinator in `tests/site/harness.py` | Polls and answers come on a stream, and each whole frame is recorded | The headers of the stream's handshake are not recorded, so the search for patients' values does not read them |
 | The simulator's mutants `farewell-kept-for-good`, `batches-forgotten` and `earlier-answer-stands-in` | Directed scenarios catch them, with the same checkers | That shows that the checkers work, and no longer that random schedules find such faults. The author's count for the first is 0 of 300 seeds, from 1 of 40 |

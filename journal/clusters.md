@@ -23,7 +23,7 @@ Percent covered, then the mean standard error and the estimates' standard deviat
 | 4 x 5, each with both arms | 93; 29, 32 | 94; 30, 31 |
 | 3 x 400, of two patients | 95; 20, 17 | 94; 20, 19 |
 
-The generator is `practices` in `tests/pooled/test_clusters.py`. With one practice a site, treatment is set by hospital and there is no estimate.
+The generator is `practices` in `tests/scoring/test_clusters.py`. With one practice a site, treatment is set by hospital and there is no estimate.
 
 A patient may have rows in several clusters. Giving her to her first cluster would split a surgeon's patients, and ignoring her would count her rows
 as independent. So the variance is clustered both ways: by cluster, plus by patient, less by both.

@@ -36,4 +36,4 @@ The short horizon's script now gives 0.294 for 0.295.
 
 ## Tests
 
-`tests/pooled/test_at_risk.py`. The expected failure `test_a_death_does_not_compete_with_a_main_outcome_that_was_no_longer_followed` now asks for the refusal, and then for the same risk with the key.
+`tests/scoring/test_at_risk.py`. The expected failure `test_a_death_does_not_compete_with_a_main_outcome_that_was_no_longer_followed` now asks for the refusal, and then for the same risk with the key.

@@ -7,7 +7,7 @@ In the tests' worlds the drug does nothing, so a bias is the mean estimate of th
 
 ## W3: a small OMOP study
 
-`paths/history_beside_pooled_lasso.py` uses the world of `tests/sparse/test_studies.py`. The pooled lasso has all 200 codes, and the penalty that predicts best in ten folds. Its intervals are bootstrapped with the propensity held fixed.
+`paths/history_beside_pooled_lasso.py` uses the world of `tests/learner/sparse/test_studies.py`. The pooled lasso has all 200 codes, and the penalty that predicts best in ten folds. Its intervals are bootstrapped with the propensity held fixed.
 
 | Patients | Analysis | Bias | In standard errors | Width | Covered, of 30 |
 |---|---|--:|--:|--:|--:|

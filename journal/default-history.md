@@ -48,5 +48,5 @@ One of my first 24 did, which made that row look 8% wider.
 
 ## Tests
 
-`tests/omop/test_default_history.py`. Three tests stated the old rule, and now state the new one as exactly: `test_day_0_and_the_arms_are_not_covariates` (renamed), `test_barred_concepts_and_other_domains_leave_no_trace`, whose first patient bleeds on day 0, and `plain.py`.
+`tests/data/omop/test_default_history.py`. Three tests stated the old rule, and now state the new one as exactly: `test_day_0_and_the_arms_are_not_covariates` (renamed), `test_barred_concepts_and_other_domains_leave_no_trace`, whose first patient bleeds on day 0, and `plain.py`.
 A policy in `test_a_site_that_cannot_see_a_confounder_is_named_and_allowed_for` now allows visits, so that measurements are still all that the site lacks.

@@ -5,10 +5,10 @@ A review compared our code with each library's documents and behaviour. etcd has
 | Assumed | True | Now | Test |
 |---|---|---|---|
 | aiohttp's `sock_read` limits a stalled upload | It starts once the body is sent | Each 64 KiB must leave in time | `tests/wire/test_uploads.py` |
-| Parquet's `total_uncompressed_size` is the decoded size | It counts a dictionary's value once | A piece is sized by the dictionary's longest value too | `tests/site/tables/test_large_cells.py` |
+| Parquet's `total_uncompressed_size` is the decoded size | It counts a dictionary's value once | A piece is sized by the dictionary's longest value too | `tests/data/sources/test_large_cells.py` |
 | A CSV row that straddles blocks has an open quote | It may just be long | The quotes are checked, and the rest is read in blocks of 32, then 256 MiB | The same |
 | Bytes have three Arrow types | `binary_view` is a fourth (the case `binary_view_id_refuses_table`) | It is read as the others | The same |
-| PostgreSQL's values fit the driver's types | An interval, a numeric or a timestamp may not (the case `postgres_extreme_value_refuses_table`) | The server blanks or rounds them | `tests/site/tables/test_postgres.py` |
+| PostgreSQL's values fit the driver's types | An interval, a numeric or a timestamp may not (the case `postgres_extreme_value_refuses_table`) | The server blanks or rounds them | `tests/data/sources/test_postgres.py` |
 | A query may have 10,000 columns | 1,664, of which our hash takes one | The limit is stated, and named in the error | The same |
 | Any host can go in a certificate | Only ASCII | It is kept in IDNA form | `tests/identity/test_hosts.py` |
 | Every `OperationalError` is a full disk | It may be a lock, a read-only disk or a failed sync | Only a lack of room or a failed write is | `tests/ledger/test_sqlite.py` |

@@ -30,7 +30,7 @@ No error is worse by two of its standard errors. The first two rows were extende
 | Each fit as a further, pretended site | Not built. Quorums, floors and stragglers all count sites |
 | **Sections:** up to four whole requests in a round, each sealed, charged and opened by itself | Chosen. A fit's request, noise and sums are those that it would have alone |
 
-A flat study with a secondary outcome and subgroups' models takes at most 0.6 of the rounds, and gives the same bytes as when its fits run one at a time (`tests/pooled/test_sections.py`).
+A flat study with a secondary outcome and subgroups' models takes at most 0.6 of the rounds, and gives the same bytes as when its fits run one at a time (`tests/planning/test_sections.py`).
 The further outcomes' models start while the study's weights are being balanced, and the Census joins the last round of fitting.
 The sites that propose terms keep that round to themselves, since they take far longer and the rule for stragglers would drop them. Three or more of them also take the first fit in it.
 

@@ -75,4 +75,4 @@ The first run's profiles covered 50%, which was the benchmark's fault: it compar
 
 The one wide interval of the first section is probably explained. That generator has measurements only on day 0, so the table seems to begin a year late, and some sites count as lacking it. The same warning came up in the first draft of `omop-stays`.
 
-**Tests:** `tests/omop/test_stays.py` compares random patients with the rules written out for one. `tests/omop/test_readmission.py` has the frequent patient.
+**Tests:** `tests/data/omop/test_stays.py` compares random patients with the rules written out for one. `tests/data/omop/test_readmission.py` has the frequent patient.

@@ -35,7 +35,7 @@ width where they had been 1.3. The look now ends where 100 of the arm would usua
 
 ## Measured
 
-504 seeded worlds, made as in `tests/estimation/pipeline/test_small_worlds.py`: a third with clusters of risk, a third with propensities of
+504 seeded worlds, made as in `tests/whole_studies/test_small_worlds.py`: a third with clusters of risk, a third with propensities of
 0 and 1 too, and a third with one of seven barring rules. Each cell is the headline's coverage in 21 worlds.
 
 | Sites | Clusters | With separation | Barring rules | Clusters' width over 1.96 standard errors |

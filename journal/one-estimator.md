@@ -114,7 +114,7 @@ These rounds open one total, and do not compare groups of sites. So a corrupt si
 
 ## Tests
 
-`tests/pooled/test_one_estimator.py` is new, and the earlier expected failures of W19 and W40 now pass. The latter has 24 draws for 8, since a mean of 8 has a standard error of 0.16.
+`tests/scoring/test_one_estimator.py` is new, and the earlier expected failures of W19 and W40 now pass. The latter has 24 draws for 8, since a mean of 8 has a standard error of 0.16.
 
 | Test | Change |
 |---|---|

@@ -20,11 +20,11 @@ K20's small sums are read only by subtracting totals with and without the site. 
 K22's verdict reads values in order to see that padding hides nobody. Noise on its threshold would only move the amount of padding at which one patient decides it.
 
 K5 has been tried both ways. Charging a rare set again in each study [held 5 of a series of 20](bugs/two-rare-covariates-hold-series.md), and one threshold for the same patients
-[is an exact test](bugs/overlapping-sets-count-a-concept.md) of whether two sets differ. Its expected failure is in `tests/omop/test_budget_of_sets.py`.
+[is an exact test](bugs/overlapping-sets-count-a-concept.md) of whether two sets differ. Its expected failure is in `tests/site/omop/test_budget_of_sets.py`.
 
 For K6, we left each of 15 patients out of the large-scale models' rounds, in a cohort of 325. For the median one, the count told 0.5, the tally 1.2, and each of ten steps 0.8 to 1: 12.4 in all, where the charge is 2.
 A coordinator sees all of those totals. An analyst sees the tally's shares, which tell 0.7, and the last coefficients, for which we have no reader. To charge 12 would, by arithmetic,
-hold an analyst's second or third outcome in a cohort where one patient has had one of them. Its expected failure is in `tests/omop/test_true_costs.py`.
+hold an analyst's second or third outcome in a cohort where one patient has had one of them. Its expected failure is in `tests/site/omop/test_true_costs.py`.
 
 T12 and K11 [are fixed](bugs/sealed-study-told-more.md). Had they been given 9.5% more noise, the mean width over 30 draws would have gone from 0.2153 to 0.2175 at one site of 300 rows.
 

@@ -1,6 +1,6 @@
 # Outcomes' known bugs, measured again
 
-These came after [one score for every timed outcome](one-score-for-timed-outcomes.md). The open ones have tests in `tests/pooled/test_open_outcomes.py`, unless they had one already.
+These came after [one score for every timed outcome](one-score-for-timed-outcomes.md). The open ones have tests in `tests/scoring/test_open_outcomes.py`, unless they had one already.
 
 | Bug | World | Draws | Result |
 |---|---|--:|---|

@@ -24,7 +24,7 @@ Sites drop a study's table once it has published. Keeping every table for a week
 
 ## Trials
 
-Four sites of 3,000 rows and a late one of 3,000, in the worlds of `tests/estimation/pipeline/test_misfits.py`:
+Four sites of 3,000 rows and a late one of 3,000, in the worlds of `tests/combining/test_misfits.py`:
 
 | The late site | Draws | Plans discarded |
 |---|--:|--:|

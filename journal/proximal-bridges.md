@@ -9,7 +9,7 @@ Proximal inference needs two bridge functions, each the solution of an ill-posed
 sums, be flexible in 50 or more covariates, run on 8M rows, and work at a site of 322 rows, which cannot invert even a
 2-by-2 cross-covariance reliably.
 
-Unless a world is named, figures are from the generator in `tests/estimation/pipeline/hidden.py`, where the effect is 1
+Unless a world is named, figures are from the generator in `tests/worlds/hidden.py`, where the effect is 1
 and plain adjustment is off by about 1. Draws are few (they are given), so coverages are rough. "2SLS" is two-stage least
 squares on the pooled rows.
 

@@ -9,7 +9,7 @@ moments, so they show no spread either.
 One pair of bridges for all sites is not enough. A site's error is the product of its two bridges' errors, so it is biased where both differ from the
 network's. With both proxies blurred at three of six sites of 2,000, two-stage least squares on the pooled rows ("2SLS") covered in 21% of 24 draws.
 
-Figures are from the generator in `tests/estimation/pipeline/hidden.py`, where the effect is 1 and plain adjustment is off by about 1.
+Figures are from the generator in `tests/worlds/hidden.py`, where the effect is 1 and plain adjustment is off by about 1.
 A width is a half-width over 1.96.
 
 ## The design

@@ -50,7 +50,7 @@ Half of the time goes on writing Parquet. Of eight settings for that, Arrow's de
 
 | Removed | Successor |
 |---|---|
-| `tests/omop/test_refresh.py`, `test_truncation.py`, `test_a_partition_that_is_being_written_is_waited_for`, and the eleven tests of half-loaded schemas in `tests/omop/test_postgres.py` | `test_any_change_waits_for_a_refresh_and_for_nothing_else`, its twin for a schema, `test_an_export_that_is_under_way_is_never_read`, `test_a_lone_file_is_whole_if_it_was_renamed_and_not_if_it_is_being_written` |
+| `tests/omop/test_refresh.py`, `test_truncation.py`, `test_a_partition_that_is_being_written_is_waited_for`, and the eleven tests of half-loaded schemas in `tests/data/omop/test_postgres.py` | `test_any_change_waits_for_a_refresh_and_for_nothing_else`, its twin for a schema, `test_an_export_that_is_under_way_is_never_read`, `test_a_lone_file_is_whole_if_it_was_renamed_and_not_if_it_is_being_written` |
 | The four tests of watching a query | `test_no_batch_of_a_reload_is_registered_or_studied` |
 | `test_extracts_of_a_schema_give_the_same_cohorts` | None is needed: extracts now come from the store, whatever the source |
 | `test_like_rows_with_events_of_their_own_are_no_second_export`, and the expected failure of W68 | `test_runs_that_repeat_most_rows_are_read_once_the_hospital_says_so` |

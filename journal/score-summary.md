@@ -119,7 +119,7 @@ The last took 52 s while each read mapped its chunk afresh, and so faulted in pa
 | On the treated | -0.1369 (0.0067) | -0.1370 (0.0066) |
 | Bounds | -0.1444 to -0.0924 | -0.1445 to -0.0925 |
 
-The rows are those of `tests/estimation/pipeline/wards.py`, and DoubleML had the true model's form.
+The rows are those of `tests/worlds/wards.py`, and DoubleML had the true model's form.
 
 ## What is not protected
 

@@ -1,6 +1,6 @@
 # What is still wrong with secondary outcomes
 
-The list of known bugs had three rows on their follow-up with no test. I measured each, and `tests/pooled/test_open_figures.py` now shows them. None is fixed.
+The list of known bugs had three rows on their follow-up with no test. I measured each, and `tests/whole_studies/test_open_figures.py` now shows them. None is fixed.
 
 | Bug | World | Draws | Result |
 |---|---|--:|---|

@@ -99,6 +99,6 @@ So where overlap is fair, a small study now trims 2 or 3 patients in 100 too man
 
 ## Tests
 
-`tests/sparse/test_small_studies.py` has the two expected failures as plain tests, on 24 and 12 draws. It also succeeds `test_a_small_cohorts_interval_allows_for_the_codes_that_it_could_not_learn` and `test_a_small_cohorts_secondary_outcome_allows_for_them_too`,
+`tests/learner/sparse/test_small_studies.py` has the two expected failures as plain tests, on 24 and 12 draws. It also succeeds `test_a_small_cohorts_interval_allows_for_the_codes_that_it_could_not_learn` and `test_a_small_cohorts_secondary_outcome_allows_for_them_too`,
 which required the old bias and the old allowance's size. The new ones require a higher coverage, a centred estimate and a bounded width.
 The expected failures for W54 and for the width of a ratio on treatment are now strict, on 3 and 12 draws.

@@ -59,7 +59,7 @@ a cohort's codes are. It covers only the main outcome, since no other has a mode
 
 ### Secondary outcomes
 
-They had no allowance, and the benchmark hid that, since most of its outcomes are too rare to show a bias. The *harsh* world is that of `tests/sparse/test_studies.py`, where 200 codes all confound the secondary outcome, and
+They had no allowance, and the benchmark hid that, since most of its outcomes are too rare to show a bias. The *harsh* world is that of `tests/learner/sparse/test_studies.py`, where 200 codes all confound the secondary outcome, and
 here none confounds the main one. Each cell has the coverage of hazard ratios in percent, and then their width over that with no allowance. The first two worlds count outcomes with over 150 events.
 
 | The allowance | 4 sites, 309 outcomes | Small outside, 160 | Harsh, 60 draws of 4,000 | Of 1,500 | Of 700 |

@@ -52,5 +52,5 @@ Release 0.6.0 also answers all 60 if the cohort's condition leaves out one of he
 
 ## Tests
 
-`tests/pooled/test_stated_limits.py`. Three expected failures asked a default study to count patients whom it must hide. `test_two_extreme_outcomes_stay_in_the_mean_within_stated_bounds`, and the case of two patients in
+`tests/planning/test_stated_limits.py`. Three expected failures asked a default study to count patients whom it must hide. `test_two_extreme_outcomes_stay_in_the_mean_within_stated_bounds`, and the case of two patients in
 `test_a_few_patients_with_very_many_rows_count_in_full`, now state their limit and pass with the same data and tolerances. `test_a_handful_of_patients_with_very_many_rows_count_in_full` was not strict, and gave way to `test_a_stated_limit_gives_its_estimand`.

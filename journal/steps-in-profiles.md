@@ -42,5 +42,5 @@ Such an octave still widened the fit's own variance. So one beyond the eighth or
 - A band is two steps that explain little alone. It covers, but is not narrowed.
 - Ripples in three or four modifiers (W16, W46) are as before. So is a hospital's own step (W22), since its own sums have only six waves.
 
-**Tests.** `tests/estimation/combining/test_effect_steps.py`. `test_intervals_widen_at_a_jump_and_so_cover_beside_it` asked that one draw's intervals beside a corner be 1.3 times the others.
+**Tests.** `tests/combining/profiles/test_effect_steps.py`. `test_intervals_widen_at_a_jump_and_so_cover_beside_it` asked that one draw's intervals beside a corner be 1.3 times the others.
 They are now narrower and cover more, and that draw's others are widened by the probes. It now asks the same of the median of four draws, and the same coverage in each of them.

@@ -24,4 +24,4 @@ The site's step, the test of strength and the allowance for bias are the cohort'
 
 **What is left.** Curves and profiles still use the cohort's bridges, and so does the side of a contrast that is "everyone else".
 
-**Test.** `tests/estimation/pipeline/test_subgroup_bridges.py`. Its first case was W53's expected failure.
+**Test.** `tests/designs/test_subgroup_bridges.py`. Its first case was W53's expected failure.

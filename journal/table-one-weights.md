@@ -32,4 +32,4 @@ A flag's noise grew as √p, and its difference was divided by √(p(1 − p)). 
 
 With 330 flags, 30 of them above 95%, and treatment by lot in 2,000 patients, the largest difference was 0.73 and is now under 0.22. A true difference of 0.57 in such a flag was missed, and is now counted as `imbalanced`.
 
-**Tests.** `test_table_one_counts_a_heavy_patient_in_full_in_every_line`, and `tests/sparse/test_history_balance.py`.
+**Tests.** `test_table_one_counts_a_heavy_patient_in_full_in_every_line`, and `tests/learner/sparse/test_history_balance.py`.

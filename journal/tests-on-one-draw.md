@@ -7,7 +7,7 @@ a continuous outcome's noise came to follow [public bounds](outcome-bounds.md). 
 bad luck from a worse system.
 
 So each quantity was measured over many draws, on this version and on 0.4.0. A draw is a new `Limits.secret` on the same rows
-(`redrawn` in `tests/estimation/pipeline/wards.py`), or a new study `seed` where that is said. A network is a new set of rows. No limit was raised, and no source was changed.
+(`redrawn` in `tests/worlds/wards.py`), or a new study `seed` where that is said. A network is a new set of rows. No limit was raised, and no source was changed.
 
 ## Worse than 0.4.0
 

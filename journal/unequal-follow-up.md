@@ -3,7 +3,7 @@
 ## The problem
 
 Two faults were suspected. The outside case `survival_site_short_of_horizon` had a headline that was about a standard error off, and the hazard ratio is not stratified by site.
-Both were real, and the second was far worse than expected. `tests/pooled/test_unequal_follow_up.py` has five such worlds, and all five failed before these changes.
+Both were real, and the second was far worse than expected. `tests/scoring/test_unequal_follow_up.py` has five such worlds, and all five failed before these changes.
 
 ## The hazard ratio
 

@@ -5,7 +5,7 @@ The two are the same studies: two main outcomes in turn, in a cohort where one p
 
 ## Options
 
-The campaign is that of `tests/omop/test_budget.py`. The screen has 15 pairs, 80 outcomes and two counts. It and the week, which has four outcomes a study, were replayed at 8,000 people, at a real summary's cost.
+The campaign is that of `tests/site/omop/test_budget.py`. The screen has 15 pairs, 80 outcomes and two counts. It and the week, which has four outcomes a study, were replayed at 8,000 people, at a real summary's cost.
 
 | Option | Campaign's studies answered, for 1, 2 and 5 analysts | Screen held, of 17 | Week held, of 241 |
 |---|---|--:|--:|

@@ -11,8 +11,8 @@ import click
 import numpy as np
 import pandas as pd
 
-from tests.random_studies.checking import figures
-from tests.random_studies.worlds import SUBGROUPS, World
+from tests.whole_studies.random.checking import figures
+from tests.whole_studies.random.worlds import SUBGROUPS, World
 
 _LEAST_COVERAGE = 0.93
 _MOST_ERRORS = 5.0

@@ -26,7 +26,7 @@ from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
-from tests.estimation.networks import synthetic
+from tests.worlds.networks import synthetic
 
 
 def own_habits(seed, share, rows=40_000):

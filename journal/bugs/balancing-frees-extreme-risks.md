@@ -19,4 +19,4 @@ One threshold guarded against that, for a usual risk of over 95%.
 | A mild risk | 0.88, 0.0216 | 0.79, 0.0216 | 0.83, 0.0216 | 0.87, 0.0217 |
 | Curved, 2,400 rows | 0.98, 0.0733 | 0.97, 0.0724 | 1.03, 0.0737 | 1.11, 0.0700 |
 
-**Tests.** `tests/pooled/test_extreme_risks.py`.
+**Tests.** `tests/learner/test_extreme_risks.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`bar_voids_excluded_covariates`). A work-up that ann
 
 **Fix.** Exclusions are listed first, since leaving out reads nothing.
 
-**Test.** `test_a_set_with_a_barred_concept_is_still_left_out_of_the_history` in `tests/omop/test_lost_records.py`.
+**Test.** `test_a_set_with_a_barred_concept_is_still_left_out_of_the_history` in `tests/data/omop/test_lost_records.py`.

@@ -10,7 +10,7 @@ several sites' rough copies of one strong term looked like a crowd of faint ones
 
 **Fix.** Method 4 takes nothing out (`BIAS_ONLY_WIDENS`). The same evidence widens the interval, in `bias_allowance.py`. The old rule stays for stored estimates.
 
-**Test.** `tests/estimation/pipeline/test_model_bias.py`.
+**Test.** `tests/learner/test_model_bias.py`.
 
 **Cost.** Where the guess was good, the estimate is now further off, inside a wider interval: `waves` at 4,800 rows was 3.7 SE off, and its scores' mean 6.1.
 [The small studies' entry](small-study-ward-rule.md) has the widths, and [the two large draws](blow-ups-at-60m-rows.md) their own.

@@ -20,5 +20,5 @@ Found by a model tester of the clients and connectors. Scripts: `outcome_is_not_
   already in the catalogue, and the expected count goes through the rule for decisions.
 - **What must pass.** Sites may keep one thing in different columns. So a site stays if it fills a column of the same role
   that most of the first one's users leave blank. `COALESCE` between columns is left alone, except in a follow-up time.
-- **Test.** `tests/estimation/pipeline/test_hidden_miscodings.py`
+- **Test.** `tests/cohort/vetting/test_hidden_miscodings.py`
 - **Cost.** A site that truly has no such patient, where 50 are expected, is refused, as it is for a flag.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`blank_is_zero_skips_text_flag`). `hospice = 0` lost
 
 **Fix.** It applies to numerals in text too.
 
-**Test.** `test_a_blank_that_is_declared_zero_is_zero_in_any_type` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_a_blank_that_is_declared_zero_is_zero_in_any_type` in `tests/data/sources/test_as_meant.py`.

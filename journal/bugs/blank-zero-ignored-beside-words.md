@@ -9,4 +9,4 @@
 **Fix.** `zero_among` says how a column spells zero: its numeral, its word for no, or the opposite of its word for yes. The table, the plan and predictions all use it.
 If there is no one spelling, a site refuses a study whose conditions read the column. A profile's blank takes the study's spelling, whatever the other profiles hold.
 
-**Test.** The first four in `tests/estimation/pipeline/test_column_meanings.py`.
+**Test.** The first four in `tests/cohort/vetting/test_column_meanings.py`.

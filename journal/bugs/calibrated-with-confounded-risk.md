@@ -9,6 +9,6 @@ Found by a model tester of combining unlike sites, with `calibrated_with_confoun
 **Fix.** Confounding hides only what the treated would have had untreated. So their part of the control arm's risk is multiplied by the bias in the ratio.
 Three seeds give -0.117, -0.115 and -0.123, each ± 0.005.
 
-**Test.** `test_calibration_is_right_when_the_controls_have_the_outcomes_bias`, in `tests/estimation/pipeline/test_case_mix.py`.
+**Test.** `test_calibration_is_right_when_the_controls_have_the_outcomes_bias`, in `tests/combining/judging/test_case_mix.py`.
 
 **Cost.** The interval is about half as wide again.

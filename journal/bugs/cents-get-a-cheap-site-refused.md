@@ -8,4 +8,4 @@
 
 **Fix.** While several voters are in doubt, the furthest loses its vote and the scale is drafted again. An even split still fails the study.
 
-**Test.** `test_one_site_s_cents_get_no_cheap_site_refused` in `tests/estimation/pipeline/test_column_meanings.py`.
+**Test.** `test_one_site_s_cents_get_no_cheap_site_refused` in `tests/cohort/vetting/test_column_meanings.py`.

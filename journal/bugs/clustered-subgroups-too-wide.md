@@ -8,4 +8,4 @@
 
 **Fix.** It is scaled to the subgroup's share of a cluster. A site already blurs any cluster that is far heavier. Of 192 intervals the median is now 0.074, and 96% cover. For subgroups of whole clusters it fell from 0.166 to 0.092, and 97% cover.
 
-**Test.** `tests/pooled/test_clustered_subgroups.py`.
+**Test.** `tests/scoring/test_clustered_subgroups.py`.

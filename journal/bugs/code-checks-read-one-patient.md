@@ -27,4 +27,4 @@ Requiring the whole die to spare found only 80% of miscodings of ten patients.
 
 **What remains.** One word in a column of numerals still makes it text, which `docs/privacy.md` lists.
 
-**Tests:** `test_other_codes_are_found_by_degrees` in `tests/estimation/test_close_calls.py`, which walks 13 edges at each face, and those around it.
+**Tests:** `test_other_codes_are_found_by_degrees` in `tests/disclosure/test_close_calls.py`, which walks 13 edges at each face, and those around it.

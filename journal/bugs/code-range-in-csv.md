@@ -6,7 +6,7 @@ Found by a model tester of the connectors. Script: `code_range_in_csv`.
 - **Cause.** A CSV column of digits is numbers, and quoted numerals were cast to suit it. The check of order ran only on
   text.
 - **Fix.** `vetting/lost_text.py` refuses where the two orders differ for enough patients.
-- **Test.** `tests/estimation/pipeline/test_meant_conditions.py`
+- **Test.** `tests/cohort/vetting/test_meant_conditions.py`
 - **Cost.** `age >= '18'` on numbers is refused at a site with children or centenarians. The remedy is to drop the
   quotes.
 - **What failed.** Refusing every quoted bound on numbers needs no rows, but would refuse codes of one width, for which

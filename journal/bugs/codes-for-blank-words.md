@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `codes_for_blank_words`.
 - **Cause.** Cells were blanked before they were recoded.
 - **Fix.** Listed codes come first, and `missing` applies to the rest. `""` matches an empty cell of any type. Wholly
   blank rows are found before recoding, so they are still dropped.
-- **Test.** `tests/site/tables/test_every_format.py`
+- **Test.** `tests/data/sources/test_every_format.py`
 - **Cost.** None.

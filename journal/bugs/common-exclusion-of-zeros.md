@@ -8,7 +8,7 @@
 
 **Fix.** It must also be named for one. The values cannot tell, so any other such site is asked.
 
-**Test.** `test_a_common_exclusion_that_is_zero_throughout_is_asked_about` in `tests/estimation/pipeline/test_column_meanings.py`.
+**Test.** `test_a_common_exclusion_that_is_zero_throughout_is_asked_about` in `tests/cohort/vetting/test_column_meanings.py`.
 
 **Cost.** A hospital with only elective patients, or a women's hospital whose column has a name that we do not know, needs a line.
 

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`concept_changed_domain`). Risks were halved.
 
 **Fix.** `data/omop/census.py` counts each set in every allowed table, and the cohort reads whichever hold its records.
 
-**Test.** `test_records_count_in_a_concept_s_former_table` in `tests/omop/test_lost_records.py`.
+**Test.** `test_records_count_in_a_concept_s_former_table` in `tests/data/omop/test_lost_records.py`.

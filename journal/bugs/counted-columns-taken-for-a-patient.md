@@ -8,4 +8,4 @@
 
 **Fix.** Six or more figures that count up by one weigh as one. Two names must still be unlike their columns' values, so a patient who was seen daily is no header.
 
-**Test.** `test_columns_may_be_counted_off` in `tests/site/tables/test_true_headers.py`. It replaces `test_many_numbered_columns_need_a_declared_name`, which pinned the refusal of the same two files.
+**Test.** `test_columns_may_be_counted_off` in `tests/data/sources/test_true_headers.py`. It replaces `test_many_numbered_columns_need_a_declared_name`, which pinned the refusal of the same two files.

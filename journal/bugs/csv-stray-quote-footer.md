@@ -7,6 +7,6 @@ Found by a model tester of the connectors. Script: `csv_stray_quote_footer`.
 - **Fix.** If any cell has a line break, `sources/stray_quotes.py` parses the file strictly. It refuses a quote over
   several lines that is never closed, is closed within a cell, or begins with two whole rows whose numbers are in like
   places.
-- **Test.** `tests/site/tables/test_formats.py`
+- **Test.** `tests/data/sources/test_formats.py`
 - **Cost.** Such a file is parsed twice: 1.8 s for 0.7 s, on 1M rows of 13 columns, once, on a busy machine.
 - **What failed.** A strict parse alone is not enough. Two stray quotes in the last column make a well-formed file.

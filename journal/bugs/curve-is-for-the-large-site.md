@@ -13,6 +13,6 @@ give -0.063 and -0.066 for -0.066, and seed 3 passes too.
 
 In the same way, `predict --site` under 1,500 rows took the network's point estimate: a mean of 1.68 where the site's effect was 1.97. It now passes through the site's.
 
-**Tests.** `test_a_curve_is_for_the_small_sites_patients_too` and `test_a_small_studys_profiles_at_a_site_average_to_that_sites_effect`, in `tests/estimation/pipeline/test_modifier_levels.py`.
+**Tests.** `test_a_curve_is_for_the_small_sites_patients_too` and `test_a_small_studys_profiles_at_a_site_average_to_that_sites_effect`, in `tests/combining/profiles/test_modifier_levels.py`.
 
 **Cost.** Up to about twice the width where the weights are very unequal. Detail finer than the small basis is still the large sites'.

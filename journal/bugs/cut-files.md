@@ -9,5 +9,5 @@ Found by a model's reading of the project's own records, and a model tester of t
   of zero bytes is refused. No fix is possible for a cut where a row and a record both end: the test shows that such a
   file has the bytes of a sound, shorter one. The same holds for a CSV file that is cut in its last cell, or whose
   writer has paused at the end of a row.
-- **Test.** `tests/site/tables/test_formats.py`
+- **Test.** `tests/data/sources/test_formats.py`
 - **Cost.** None.

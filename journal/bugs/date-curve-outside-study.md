@@ -8,4 +8,4 @@ Found by a model tester of the clients and connectors, with `date_curve_outside_
 
 **Fix.** They get as many more digits as keep each within a tenth of their spacing. It costs nothing.
 
-**Test.** `test_a_curve_over_a_few_weeks_has_its_points_within_them`, in `tests/estimation/pipeline/test_modifier_levels.py`.
+**Test.** `test_a_curve_over_a_few_weeks_has_its_points_within_them`, in `tests/combining/profiles/test_modifier_levels.py`.

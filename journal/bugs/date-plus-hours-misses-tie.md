@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`date_plus_hours_misses_tie`). `admitted + 1/24` equ
 
 **Fix.** It is rounded to the millisecond.
 
-**Test.** `test_a_date_plus_hours_is_the_instant_that_it_names` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_a_date_plus_hours_is_the_instant_that_it_names` in `tests/data/sources/test_as_meant.py`.

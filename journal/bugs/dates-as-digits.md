@@ -6,5 +6,5 @@ Found by a model tester of the connectors.
 - **Cause.** Nothing marks such a number as a date.
 - **Fix.** `vetting/digit_dates.py` refuses a sum or difference of a column in which 90% of the values are such dates. A
   difference divided by 10,000 is an age, and passes.
-- **Test.** `tests/estimation/pipeline/test_meant_conditions.py`
+- **Test.** `tests/cohort/vetting/test_meant_conditions.py`
 - **Cost.** None.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`deaths_with_no_date`). Risks fell by 40%.
 
 **Fix.** Undated deaths and records are counted as losses, and by `site check`.
 
-**Test.** `test_a_loss_leaves_the_site_out_until_the_hospital_accepts_it` in `tests/omop/test_lost_records.py`.
+**Test.** `test_a_loss_leaves_the_site_out_until_the_hospital_accepts_it` in `tests/data/omop/test_lost_records.py`.

@@ -8,7 +8,7 @@ Found by a model tester of the study language and clients. Script: `decimal_code
 - **Fix.** `study/codes.py` is the one rule by which a number and its text compare, for conditions, encodings and
   profiles. Text that is spelt wholly as numbers are equals what those numbers would, so `= '038.9'` finds 38.9 under
   `text` too.
-- **Test.** `tests/estimation/pipeline/test_meant_conditions.py` and `test_bound.py`
+- **Test.** `tests/cohort/vetting/test_meant_conditions.py` and `test_bound.py`
 - **Cost.** An absent site's cohort has no bound from a column whose codes have lost the zeros that the condition
   writes.
 - **What failed.** The wider match first made the bound on an absent site's cohort too low, since the bound compared the

@@ -7,5 +7,5 @@ Found by a model tester of the clients and connectors. Script: `decimal_codes_pa
 - **Fix.** It takes up to two decimals. A column that fills 80% of its grid between the quartiles is a measurement.
 - **A wrong first try.** The jumps had to exceed chance by a fixed 30%, which 8 patients a code barely reach: all three
   sites passed. At 20%, one site in three still passed in two of three draws. The floor now scales with the patients a value.
-- **Test.** `tests/estimation/pipeline/test_hidden_miscodings.py`
+- **Test.** `tests/cohort/vetting/test_hidden_miscodings.py`
 - **Cost.** A sort of 16,384 values for each covariate with few decimals.

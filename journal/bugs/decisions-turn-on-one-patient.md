@@ -26,4 +26,4 @@ The key includes the table's hash, so changing an outcome redraws a threshold. T
 **What remains.** [An empty arm](empty-arm-reads-one-patient.md) and [two checks](leak-check-reads-one-patient.md) were mended later.
 The Fit rounds' rule of 11 has only the noise of their thinning.
 
-**Tests:** `tests/estimation/test_decisions.py`, `tests/estimation/pipeline/test_chosen_patient.py`, and `test_subgroups_at_the_edge_of_release_are_each_charged`.
+**Tests:** `tests/disclosure/test_decisions.py`, `tests/disclosure/test_chosen_patient.py`, and `test_subgroups_at_the_edge_of_release_are_each_charged`.

@@ -6,5 +6,5 @@ Found by a model tester of the clients and connectors. Script: `difference_in_da
 - **Cause.** Times of day differ in hours and timestamps in days. Each site typed the formula alone, and a description calls both a number.
 - **Fix.** The kind of a subtracted column is a convention, `Clock`, from the tallies. An even split fails the study. Dates
   and times are no longer themselves checked for units, as they have none.
-- **Test.** `tests/estimation/pipeline/test_hidden_miscodings.py`
+- **Test.** `tests/cohort/vetting/test_hidden_miscodings.py`
 - **Cost.** The planner decodes each operand's tally.

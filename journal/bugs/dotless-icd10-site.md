@@ -9,5 +9,5 @@ Found by a model tester of the clients and connectors. Script: `dotless_icd10_si
   codes, as each spelling was then required of every site.
 - **Not chosen.** Refusing any outcome that never holds. A children's hospital may well have no heart failure.
 - **A wrong first try.** The refusal gave example codes, and the release gate withheld it for holding numbers.
-- **Test.** `tests/estimation/pipeline/test_hidden_miscodings.py`
+- **Test.** `tests/cohort/vetting/test_hidden_miscodings.py`
 - **Cost.** One more pass over the column.

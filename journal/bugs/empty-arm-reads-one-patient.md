@@ -36,4 +36,4 @@ Smooth tails have a few exceptions beside a cliff of about 20, so the gap now cl
 
 Where all of 4,000 patients have the event long before the horizon, the width is 0.021, and was 0.012. The warning says that an arm has nobody where it may have five.
 
-**Tests:** `tests/estimation/test_close_calls.py`.
+**Tests:** `tests/disclosure/test_close_calls.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`entry_earlier_episodes_unadjusted`). The effect was
 
 **Fix.** Only the treatment's are: see `Design.unadjusted`.
 
-**Test.** `test_an_entry_event_s_kind_and_earlier_episodes_are_history` in `tests/omop/test_lost_records.py`. The plain twin in `tests/omop/plain.py` had the same mistake, and is corrected.
+**Test.** `test_an_entry_event_s_kind_and_earlier_episodes_are_history` in `tests/data/omop/test_lost_records.py`. The plain twin in `tests/data/omop/plain.py` had the same mistake, and is corrected.

@@ -10,4 +10,4 @@
 If every site still has one, the suspects are the sites with the bar that best divides the sites' effects. Treating all as suspect would leave nobody to compare with, and widen any such study by about 0.15 standard deviations each way.
 Only one such bar is weighed, and choosing the best of several makes a false alarm likelier. Neither was measured.
 
-**Tests:** `tests/omop/test_blind_sites.py::test_a_barred_concept_is_allowed_for_though_every_site_bars_something`.
+**Tests:** `tests/data/omop/test_blind_sites.py::test_a_barred_concept_is_allowed_for_though_every_site_bars_something`.

@@ -6,5 +6,5 @@ Seen by a model tester, as a lead. We reproduced the error by making the compres
 - **Cause.** `zipfile` raises that when it is closed after a MemoryError in a write. A ValueError is put down to the inputs.
 - **Fix.** An error that is raised while a MemoryError is being handled is the machine's, wherever `is_inherent` is asked. A worker raises the MemoryError itself.
 - **A wrong first try.** We changed only `is_inherent`. But an error loses its context when it leaves the worker, so the export's test still failed.
-- **Tests.** `tests/test_faults.py`
+- **Tests.** `tests/support/test_faults.py`
 - **Cost.** None.

@@ -25,7 +25,7 @@ Coverage and half-widths over 12 draws, at eight sites of 2,500:
 **What failed.** Using the bound for any patient, with no cut. `LEAST(stay, 5000)` could be 5,000 for a blank stay, and a divisor could be at its least, so the first and last rows were about 100 times as wide as before.
 Taking the whole table's columns made the cheap third 5.5 times as wide.
 
-**Tests.** The last two in `tests/estimation/pipeline/test_chosen_patient.py`. The second is a guard, and passed before.
+**Tests.** The last two in `tests/disclosure/test_chosen_patient.py`. The second is a guard, and passed before.
 
 **Cost.** The last row. At twelve sites of 200, the log-normal is 1.5 times as wide, and the choice of two columns 2.9.
 

@@ -19,7 +19,7 @@ Coverage of six draws, and the half-width, at six sites of 2,500:
 | `cost / GREATEST(days, 1)`, where both have the tail | 6, 121 | 6, 7.5 |
 | `LEAST(cost, 900000) / days`, likewise | 6, 111 | 6, 543 |
 
-**Tests.** `test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full` and the next, in `tests/estimation/pipeline/test_chosen_patient.py`.
+**Tests.** `test_a_quotient_that_a_rare_small_divisor_makes_large_counts_in_full` and the next, in `tests/disclosure/test_chosen_patient.py`.
 
 **Cost.** The last row, and likewise a cost over a span between choices of dates (131 to 514).
 

@@ -14,6 +14,6 @@ All three forms of `fence_cuts_long_stays` still cover, and `noise_scale_reads_o
 **Considered, and not tried.** Moving the subtraction inside `LEAST` would bound every stay by the longest time to a death, and so cut survivors' long stays.
 Measuring every choice among columns would let `LEAST` of many flags pick out a patient.
 
-**Tests.** The last three in `tests/estimation/pipeline/test_chosen_patient.py`. The third is a guard, and passed before.
+**Tests.** The last three in `tests/disclosure/test_chosen_patient.py`. The third is a guard, and passed before.
 
 A span beside another column, or with one choice inside another, was [mended later](span-beside-a-column.md).

@@ -12,7 +12,7 @@ column was continuous.
 medians by 8 of the wider spread. Any other site is mixed into the knots, even if it is not among the 64 largest. A site rescales any number. If over 2% of
 its patients would still be merged on an end code, it takes its own ranks, and is flagged (`site/cohort/rescaling.py`).
 
-**Test.** `tests/estimation/pipeline/test_ranges.py`. The script gives -0.1048 for the grade and -0.0950 for the count, at a standard
+**Test.** `tests/cohort/test_ranges.py`. The script gives -0.1048 for the grade and -0.0950 for the count, at a standard
 error of 0.0034.
 
 **Cost.** A covariate that one site has centred on zero can pass for another mix of patients. It is still adjusted for, but is no longer flagged.

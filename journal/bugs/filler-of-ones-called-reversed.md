@@ -8,4 +8,4 @@
 
 **Fix.** A swap would leave that value to those who have the other elsewhere. If they would be 50 or more, the reason is that nearly everyone has one value. The same sites are refused.
 
-**Test.** `test_a_filler_of_ones_beside_ten_true_values_is_named_as_the_cause` in `tests/estimation/pipeline/test_constant_outcomes.py`.
+**Test.** `test_a_filler_of_ones_beside_ten_true_values_is_named_as_the_cause` in `tests/cohort/vetting/test_constant_outcomes.py`.

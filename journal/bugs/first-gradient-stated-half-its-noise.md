@@ -6,4 +6,4 @@
 
 **Fix.** Both are counted. Its gain was not measured alone. This and the commit for [R15](miscoded-secondary-outcome-drops-its-site.md) are all that was taken from that patch.
 
-**Test.** `tests/sparse/test_descent.py`.
+**Test.** `tests/learner/sparse/test_descent.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`folder_partition_being_rewritten`). It gave 0.011 f
 
 **Fix.** `folders.walk`, which lists flat and OMOP folders, waits for such a partition, and for a folder with Spark's `_temporary`, unless `_SUCCESS` marks it as finished.
 
-**Test.** `test_a_partition_that_is_being_written_is_waited_for` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_a_partition_that_is_being_written_is_waited_for` in `tests/data/sources/test_as_meant.py`.

@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `folder_reads_backup`.
 - **Cause.** Every file was taken.
 - **Fix.** A folder is refused, with the file named, if it mixes suffixes, or if a path is another's with a mark such as
   `.bak`, `old/` or ` - Copy`. Files with no suffix at all, as Hive writes them, are still read.
-- **Test.** `tests/site/tables/test_folders.py`
+- **Test.** `tests/data/sources/test_folders.py`
 - **Cost.** `a.parquet` beside a sound `a_new.parquet` must be renamed. A copy under an unrelated name is still read.

@@ -6,5 +6,5 @@ Found by a model tester of the clients and connectors. Script: `folder_site_sile
 - **Cause.** Only `*.parquet` marked a folder as a site.
 - **Fix.** Any Parquet file does, by its suffix or its first bytes. A folder of CSV files, or a table such as
   `county.xlsx`, is an error unless a site has that name.
-- **Test.** `tests/site/tables/test_folders.py`
+- **Test.** `tests/data/sources/test_folders.py`
 - **Cost.** Such a file that is no site must be moved, or given a leading underscore.

@@ -6,5 +6,5 @@ Found by a model tester of the clients and connectors. Script: `formula_skips_un
 - **Cause.** An operand was searched for a measurement's codes, but not for a flag's third answer. A test within a
   formula, as in `(hba1c > 9) + ...`, was not searched at all.
 - **Fix.** Both get the searches that a plain condition has.
-- **Test.** `tests/estimation/pipeline/test_hidden_miscodings.py`
+- **Test.** `tests/cohort/vetting/test_hidden_miscodings.py`
 - **Cost.** None measured.

@@ -9,6 +9,6 @@ Found by a model tester of the clients and connectors, with `heterogeneity_blind
 **Fix.** It has both, from three values up. Then p = 1e-185, and each stage is right to 0.003 on the first seed. A flag for each value was not used, since small
 sites would withhold them.
 
-**Test.** `test_a_number_with_few_values_need_not_act_in_a_line`, in `tests/estimation/pipeline/test_modifier_levels.py`.
+**Test.** `test_a_number_with_few_values_need_not_act_in_a_line`, in `tests/combining/profiles/test_modifier_levels.py`.
 
 **Cost.** Up to eight more columns for each such modifier.

@@ -6,4 +6,4 @@
 
 **Fix.** The sums take the patients of Table 1. A flag's share still comes from the fitting rounds, since a share for the main cohort would be one more thing for a site to send. Its column is headed "All who entered".
 
-**Test.** `tests/sparse/test_history_balance.py`. Both of its tests failed first.
+**Test.** `tests/learner/sparse/test_history_balance.py`. Both of its tests failed first.

@@ -14,4 +14,4 @@ half-width went from 440 to 355, for a standard error of 118.
 
 **What failed.** With allowances that differ by each site's mix, two sites with the same gap were split, one staying and one leaving, by chance. Those within a factor of two now go together.
 
-**Test.** `test_no_site_is_set_aside_over_labs_that_it_never_orders_and_that_confound_little` in `tests/estimation/pipeline/test_lacking_kinds.py`.
+**Test.** `test_no_site_is_set_aside_over_labs_that_it_never_orders_and_that_confound_little` in `tests/combining/judging/test_lacking_kinds.py`.

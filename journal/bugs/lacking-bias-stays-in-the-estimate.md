@@ -9,4 +9,4 @@
 **The fix.** Every stated estimate moves by the bias to expect. Intervals stay where they were. [The decision](../correcting-and-carrying.md) has the gains and the cost.
 
 **Tests:** `test_a_small_sites_estimate_is_corrected` and `test_the_restricted_mean_is_corrected_for_that_covariate`, which were expected failures.
-`tests/pooled/test_lacking.py::test_a_lacking_sites_own_effects_allow_for_its_bias` asserted that the estimate was over 0.025 off. It now asserts that with the correction turned off by the dictionary, and the opposite with it on.
+`tests/combining/judging/test_lacking_evidence.py::test_a_lacking_sites_own_effects_allow_for_its_bias` asserted that the estimate was over 0.025 off. It now asserts that with the correction turned off by the dictionary, and the opposite with it on.

@@ -6,4 +6,4 @@
 
 **Fix.** A site reads as many rows as the study needs, [a page at a time](../fits-in-pages.md). In one run the allowance fell from 2.7 standard errors to 0.9, and the width from 1.61 times to 1.16.
 
-**Test.** `tests/estimation/pipeline/test_pages.py::test_the_shared_fit_of_a_lone_site_reads_as_many_rows_as_the_study_needs`.
+**Test.** `tests/learner/test_pages.py::test_the_shared_fit_of_a_lone_site_reads_as_many_rows_as_the_study_needs`.

@@ -10,4 +10,4 @@ Their chance errors are those of the few rows, while the interval is that of all
 
 **Fix.** Each of those fits reads every row, [a page at a time](../fits-in-pages.md).
 
-**Test.** `tests/estimation/pipeline/test_pages.py`, and `tests/sparse/test_stage.py::test_a_site_of_many_pages_fits_on_all_of_them`.
+**Test.** `tests/learner/test_pages.py`, and `tests/learner/sparse/test_stage.py::test_a_site_of_many_pages_fits_on_all_of_them`.

@@ -17,4 +17,4 @@ Only a count of patients decided whether to plan again, and a study that had pub
 **Fix.** `combining/totals/misfit.py` compares the plan with what Score counted. No version is made from a plan that does not suit, and the study is planned again, even if it has published.
 [The decision](../plans-that-suit.md) has the options and the cost.
 
-**Test.** `tests/estimation/pipeline/test_misfits.py`, `tests/coordinator/scheduling/test_misfits.py`, and the simulator's scenario `revised`.
+**Test.** `tests/combining/test_misfits.py`, `tests/coordinator/scheduling/test_misfits.py`, and the simulator's scenario `revised`.

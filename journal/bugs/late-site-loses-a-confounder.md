@@ -15,7 +15,7 @@ headline was -0.063 for -0.099, and the site's own effect -0.013, with no warnin
 - A site checks that the encoding can express its rows, and refuses if not (`site/cohort/unforeseen.py`). That is left for a table
   that the plan never saw. It takes 33 patients and 0.5%, by the keyed noisy threshold of every decision.
 
-**Test.** `tests/estimation/pipeline/test_late_sites.py`, with six codings, both foreseen and not. The script now gives -0.1020, and
+**Test.** `tests/planning/test_late_sites.py`, with six codings, both foreseen and not. The script now gives -0.1020, and
 -0.1020 with no fault.
 
 **Cost.** A late site that has refreshed its table, and has a new kind of value, does not contribute. Below the thresholds such

@@ -7,4 +7,4 @@
 **Fix.** It also leaves room for blanks if any step behind the column is a logarithm or a root of a column, or a division by one. Trying the formula on registered quantiles would miss rare zeros.
 The same code serves a derived outcome.
 
-**Test.** `tests/estimation/pipeline/test_late_formulas.py`.
+**Test.** `tests/planning/test_late_formulas.py`.

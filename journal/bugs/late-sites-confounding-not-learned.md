@@ -29,7 +29,7 @@ Late versions in one process, four draws each. Errors are in the standard errors
 | The same, with a product | +3.8 to +5.7 | within 0.3 | 0.022 to 0.045, and 0.008 |
 | 14 of 1,300 rows, with proxies | +6.8 to +8.9 | -1.1 to +1.1 | 0.020 to 0.026, and 0.021 |
 
-**Test.** `tests/estimation/pipeline/test_unplanned_sites.py`, and
+**Test.** `tests/planning/test_unplanned_sites.py`, and
 `test_changing_sites.py::test_a_study_is_planned_again_for_a_site_that_matters_and_is_back_in_time`.
 
 **Cost.** A study that is planned again takes twice the work, and twice the privacy budget for Score. A late site with confounding

@@ -20,4 +20,4 @@ Units are judged on the column with up to three values dropped, or two added, at
 
 **Later,** [the checks for other codes and for a reversed flag](code-checks-read-one-patient.md) got a die too.
 
-**Tests:** `tests/estimation/test_close_calls.py`.
+**Tests:** `tests/disclosure/test_close_calls.py`.

@@ -7,7 +7,7 @@ Found by a model tester of the study language and clients. Script: `like_leading
   also took in 41.1, which had been 041.1.
 - **Fix.** Numbers refuse a pattern with a leading zero. `vetting/lost_text.py` also restores the zeros of numbers, and
   of text that is spelt as numbers, and refuses if enough patients' answers change.
-- **Test.** `tests/estimation/pipeline/test_meant_conditions.py`
+- **Test.** `tests/cohort/vetting/test_meant_conditions.py`
 - **Cost.** A site whose postcodes happen to have no leading zero must list them under `text` to answer `LIKE '021%'`.
   Each such test costs a pass over its column.
 - **What failed.** Padding every code to one width would refuse sound codes with no point, such as 436 and 42731. So one

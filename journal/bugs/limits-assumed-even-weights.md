@@ -29,4 +29,4 @@ Raising the least noise by the design effect too took the rare outcome to 81%, a
 
 **Left.** A study in which few patients have extreme odds keeps the old limits. Where such patients have the usual effect, the old interval covered 92%, and one with no limit is 1.4 times as wide. The data cannot tell those two cases apart. The budget does not charge the counts of the odds.
 
-**Test.** `tests/estimation/pipeline/test_uneven_weights.py`. Its cases with a flag failed before the fix.
+**Test.** `tests/learner/test_uneven_weights.py`. Its cases with a flag failed before the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** The cells have the fine unit of other counts. And every total now states at least the noise that its steps give it, since the dense learner's narrow parts had the same gap.
 
-**Tests.** `tests/sparse/test_little_noise.py`.
+**Tests.** `tests/learner/sparse/test_little_noise.py`.

@@ -6,6 +6,6 @@ Found by a model tester of the sites. Script: `locked_database_stops_begun_study
 - **Cause.** The query waited with no limit, while it held the site's turn.
 - **Fix.** A query gives up after a second's wait for a lock, and the site shows as `stuck` and tries again. Connections
   have a timeout and keepalives. A site with no snapshot has no other work, so it goes on waiting.
-- **Test.** `tests/site/tables/test_postgres.py`
+- **Test.** `tests/data/sources/test_postgres.py`
 - **Cost.** Each try holds up other tasks for a second. A query that is slow, and not locked, was mended in
   [slow-query-holds-the-site](slow-query-holds-the-site.md).

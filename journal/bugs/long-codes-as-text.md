@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `long_codes_as_text`.
 - **Cause.** Arrow's cast spelt the numbers, and `:g` spelt those under `[codes]`.
 - **Fix.** `sources/texts.py` spells every type, for `text`, `[codes]` and identifiers. PostgreSQL sends such a
   `numeric` as digits. Codes too long for a double set their column aside.
-- **Test.** `tests/site/tables/test_every_format.py` and `test_formats.py`
+- **Test.** `tests/data/sources/test_every_format.py` and `test_formats.py`
 - **Cost.** None.

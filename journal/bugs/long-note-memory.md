@@ -7,5 +7,5 @@ Found by a model tester of the connectors. Script: `long_note_memory`.
 - **Cause.** Hashing padded every value to the longest.
 - **Fix.** Values are hashed in bands of length, with the same hashes. A column with a value of over 10,000 characters,
   or with 4M characters of different values, is set aside.
-- **Test.** `tests/site/tables/test_unused_columns.py`
+- **Test.** `tests/data/sources/test_unused_columns.py`
 - **Cost.** None.

@@ -23,7 +23,7 @@ Intervals that cover, of 16, and their half-width:
 
 Nothing changed in 96 draws of six other sound networks: three plain ones, a trial, and two with a contrary policy and a clear effect.
 
-**Tests.** `tests/estimation/pipeline/test_mirrored_sites.py`, and `test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late`. That one first asked for a refusal.
+**Tests.** `tests/combining/judging/test_mirrored_sites.py`, and `test_a_reversed_outcome_is_found_when_one_of_three_sites_is_late`. That one first asked for a refusal.
 But a late version without the site could fail the coverage rule, which would leave the wrong version of two sites standing. It then asked for a covering interval and the site's name, until [the site was outvoted](reversed-planner-stays-in.md).
 
 **Cost.** The last two rows, and their warning.

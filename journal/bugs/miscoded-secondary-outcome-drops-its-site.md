@@ -14,6 +14,6 @@ A test required that other units in a negative control refuse the site, which wa
 
 **What is left.** If the sites split evenly on such a column, the study still fails, and names it.
 
-**Tests.** `tests/pooled/test_miscoded_outcomes.py`.
+**Tests.** `tests/cohort/vetting/test_miscoded_outcomes.py`.
 
 Further outcomes have since got shared models. A kept answer to those rounds depends on the same conventions, for events as for amounts.

@@ -2,7 +2,7 @@
 
 These were recorded by the project's own benchmarks, in [the entry on fillers](../miscodings.md) and
 [that on discord](../discordant-sites.md). Each open one has a test that is expected to fail, in
-`tests/estimation/pipeline/test_open_miscodings.py`.
+`tests/cohort/vetting/test_open_miscodings.py`.
 
 ## A corrupt site in the headline: partly fixed
 

@@ -6,4 +6,4 @@ A tester found it before any release had it (`mixed_clocks_refuse_age`). Every s
 
 **Fix.** It asks only if a shift of twelve hours would change the study.
 
-**Test.** `test_a_zone_that_could_change_no_row_is_not_asked_about` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_a_zone_that_could_change_no_row_is_not_asked_about` in `tests/data/sources/test_as_meant.py`.

@@ -12,7 +12,7 @@ every flag at 0, and so counted as it.
 rule itself. If it is still too few, they stay in the reference. Profiles then allow for up to 16 patients a site, at the share and the gap that the
 other sites show (`hidden_levels.py`). On three seeds the first script gives 0.004, -0.016 and 0.014 (each ± 0.015), and the second 0.03 to 0.045 (± 0.09).
 
-**Tests.** The first three in `tests/estimation/pipeline/test_modifier_levels.py`.
+**Tests.** The first three in `tests/combining/profiles/test_modifier_levels.py`.
 
 **Cost.** One more column for each text modifier. The reference's interval is about half as wide again in both scripts, as it rests on its own patients.
 

@@ -9,7 +9,7 @@ Found by a model tester of the answers themselves, with `modifier_unrecorded_at_
 **Fix.** The encoding has a code for a blank whenever some site seems not to record a category, and that site uses it, as if it had no such column.
 Seeds 1 and 2 give -0.002 and -0.000 (± 0.01), and seed 3 passes too.
 
-**Test.** `test_a_site_that_does_not_record_a_flag_is_not_counted_as_without_it`, in `tests/estimation/pipeline/test_modifier_levels.py`.
+**Test.** `test_a_site_that_does_not_record_a_flag_is_not_counted_as_without_it`, in `tests/combining/profiles/test_modifier_levels.py`.
 
 **Cost.** A site at which truly nobody has the flag is left out of the level 0, as `omissions` already said.
 

@@ -21,4 +21,4 @@ Other forms of the script found two more faults.
 
 The nine are now set aside, so under the default coverage rule the study fails and names lactate, as in 0.4.0.
 
-**Tests:** `tests/estimation/pipeline/test_outranking.py`.
+**Tests:** `tests/combining/judging/test_outranking.py`.

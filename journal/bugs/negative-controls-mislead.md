@@ -6,4 +6,4 @@ The cases `empty_controls_pass` and `control_warning_quotes_other_figure`.
   A control now counts only if, in some arm, 11 patients have it and 11 lack it, beyond three standard deviations of the noise. A warning names the others.
 - **The figure.** The check also judges the sites that lack no covariate by themselves, and quoted their figure as if it were everyone's. It now says whose a figure is,
   there and where some site is discordant.
-- **Test.** `tests/estimation/pipeline/test_negative_controls.py`.
+- **Test.** `tests/combining/test_negative_controls.py`.

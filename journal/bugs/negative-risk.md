@@ -10,4 +10,4 @@ Found by a model tester of the estimates. Script: `negative_risk`.
 study if an arm's risk is outside 0 to 1 by over 0.05 and about three standard errors, or six at one site, so a fault is not clipped into looking sound. A ratio is null where the bias
 allowance could take a risk to nothing. Short of that, its interval now allows for the log's curvature, which the delta method missed.
 
-**Test.** `tests/estimation/combining/test_impossible.py`.
+**Test.** `tests/combining/judging/test_impossible.py`.

@@ -13,6 +13,6 @@ Loops that can begin again at any point run under `despite_shortages`. A claim t
 **Left as it is.** A `MemoryError` in the ledger cache's follower, the driver's survey, gossip's listener or the keepers of the home's files still ends the coordinator, which its service restarts.
 Beginning the follower again in place could leave a half-applied view. [A later fix](coordinator-exits-short-of-memory.md) starts it all afresh.
 
-**Tests.** `tests/test_threads.py`, `test_a_site_that_can_start_no_more_threads_carries_on`, `test_a_passing_shortage_leaves_every_coordinator_serving`.
+**Tests.** `tests/support/test_threads.py`, `test_a_site_that_can_start_no_more_threads_carries_on`, `test_a_passing_shortage_leaves_every_coordinator_serving`.
 
 **Cost.** Idle threads from the start: 11 at a site, and those of every pool at a coordinator. A node that cannot have them does not start.

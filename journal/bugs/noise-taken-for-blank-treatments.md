@@ -8,4 +8,4 @@
 
 **Fix.** A site is named only if the network's total, which has its own noise, shows blanks too.
 
-**Test.** `test_noise_in_a_sites_own_count_is_no_blank_treatment` in `tests/estimation/pipeline/test_column_meanings.py`. It puts in the false count, since a draw that gives one is rare.
+**Test.** `test_noise_in_a_sites_own_count_is_no_blank_treatment` in `tests/cohort/vetting/test_column_meanings.py`. It puts in the false count, since a draw that gives one is rare.

@@ -6,5 +6,5 @@ Found by a model tester of the sites. Script: `notes_column_exceeds_memory`.
 - **Cause.** All Parquet text was read into a dictionary, which grew over the row group and came with each piece.
 - **Fix.** Only text that the file holds in small dictionaries is read so. Other pieces are limited to about 16 MiB, and
   nested columns are not read.
-- **Test.** `tests/site/tables/test_unused_columns.py`
+- **Test.** `tests/data/sources/test_unused_columns.py`
 - **Cost.** None.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`oldest_duckdb_declines_every_study`). With 1.4 a si
 
 **Fix.** The package needs DuckDB 1.5.
 
-**Test.** `.ci/lowest` runs `tests/omop/test_every_form.py` and `tests/omop/test_files.py`.
+**Test.** `.ci/lowest` runs `tests/data/omop/test_every_form.py` and `tests/data/omop/test_files.py`.

@@ -6,4 +6,4 @@ A tester found it before any release had it (`omop_dated_backup_read_as_part`). 
 
 **Fix.** Parts must be numbered in an unbroken run, and the last must not repeat the first's rows. Anything else is asked about.
 
-**Test.** `test_a_file_that_may_be_a_part_or_a_copy_is_asked_about` in `tests/omop/test_every_form.py`.
+**Test.** `test_a_file_that_may_be_a_part_or_a_copy_is_asked_about` in `tests/data/omop/test_every_form.py`.

@@ -6,4 +6,4 @@ A tester found it before any release had it (`omop_default_hour_moves_a_day`). R
 
 **Fix.** It must follow a real zone's summer time, or else the hospital is asked.
 
-**Test.** `test_one_hour_in_utc_moves_no_date_by_a_guess` in `tests/omop/test_every_form.py`.
+**Test.** `test_one_hour_in_utc_moves_no_date_by_a_guess` in `tests/data/omop/test_every_form.py`.

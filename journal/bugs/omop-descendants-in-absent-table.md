@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_descendants_in_absent_table`). The effect was 
 
 **Fix.** `data/omop/sight.py` checks the domains of the expanded set.
 
-**Test.** `test_a_descendant_in_a_table_that_cannot_be_seen_is_no_no` in `tests/omop/test_lost_records.py`.
+**Test.** `test_a_descendant_in_a_table_that_cannot_be_seen_is_no_no` in `tests/data/omop/test_lost_records.py`.

@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `omop_emergency_admissions`.
 - **Cause.** It took only the visit concept 9201.
 - **Fix.** It takes 9201, 262 and their descendants. It also gives `early_anticoagulation` and `treatment_day`, as the
   worked study names them.
-- **Test.** `tests/site/tables/test_postgres.py`
+- **Test.** `tests/data/sources/test_postgres.py`
 - **Cost.** None.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_empty_table_reads_as_no`). The effect was 0.03
 
 **Fix.** An empty table is as an absent one.
 
-**Test.** `test_an_empty_table_or_an_unknown_exclusion_is_refused` in `tests/omop/test_lost_records.py`.
+**Test.** `test_an_empty_table_or_an_unknown_exclusion_is_refused` in `tests/data/omop/test_lost_records.py`.

@@ -6,4 +6,4 @@ A tester found it before any release had it (`omop_exports_no_longer_read`). A d
 
 **Fix.** The supply is a number, a date may have any time after it, and known names choose the separator. Ids may end in a point, and rows in a separator.
 
-**Test.** `test_databases_exports_are_read` in `tests/omop/test_every_form.py`.
+**Test.** `test_databases_exports_are_read` in `tests/data/omop/test_every_form.py`.

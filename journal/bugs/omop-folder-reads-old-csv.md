@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_folder_reads_old_csv`). `part.old.csv` beside 
 
 **Fix.** `folders.check` applies to every table of several files.
 
-**Test.** `test_a_file_that_may_be_a_part_or_a_copy_is_asked_about` in `tests/omop/test_every_form.py`.
+**Test.** `test_a_file_that_may_be_a_part_or_a_copy_is_asked_about` in `tests/data/omop/test_every_form.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_linked_csv_refused`). A `person.csv` that link
 
 **Fix.** A part keeps its own name. Only the path that DuckDB scans is resolved.
 
-**Test.** `test_a_column_may_be_a_partition_s_key_and_a_file_a_link` in `tests/omop/test_every_form.py`.
+**Test.** `test_a_column_may_be_a_partition_s_key_and_a_file_a_link` in `tests/data/omop/test_every_form.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_outage_long_horizon`). The effect was -0.090 f
 
 **Fix.** Patients inside and outside a gap are compared at the same stage of follow-up.
 
-**Test.** `test_an_outage_is_found_though_it_touches_everyone_s_follow_up` in `tests/omop/test_outages.py`.
+**Test.** `test_an_outage_is_found_though_it_touches_everyone_s_follow_up` in `tests/data/omop/test_outages.py`.

@@ -6,4 +6,4 @@ Three leads in the list of known bugs. A gap in drugs made prevalent users look 
 
 **Fix.** Every table that is read is searched. Each outage breaks prior observation, ends follow-up, or costs another outcome, by what its table is used for. Day 0 is then chosen again.
 
-**Test.** The last three tests in `tests/omop/test_outages.py`.
+**Test.** The last three tests in `tests/data/omop/test_outages.py`.

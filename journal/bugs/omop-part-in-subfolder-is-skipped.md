@@ -6,4 +6,4 @@
 
 **Fix.** Every file with a table's columns is [judged by its records](../doubts-that-matter.md#files-that-are-not-read).
 
-**Test.** `tests/omop/test_strays.py`, and `test_a_part_in_a_subfolder_of_another_name_is_asked_about`. Three older tests used an exact copy of the table as their "part". They now use a true part, and a copy must give the same cohort.
+**Test.** `tests/data/omop/test_strays.py`, and `test_a_part_in_a_subfolder_of_another_name_is_asked_about`. Three older tests used an exact copy of the table as their "part". They now use a true part, and a copy must give the same cohort.

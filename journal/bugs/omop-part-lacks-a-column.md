@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_part_lacks_a_column`). The effect was -0.101 f
 
 **Fix.** `data/omop/files.py` checks each part alone, and scans together only parts of the same types.
 
-**Test.** `test_each_part_needs_the_table_s_columns` in `tests/omop/test_every_form.py`.
+**Test.** `test_each_part_needs_the_table_s_columns` in `tests/data/omop/test_every_form.py`.

@@ -12,4 +12,4 @@ because the later years counted as time without events. Real tables do this when
 | End it where the rate falls below a share of the usual | A table with dense histories and few outcomes would lose true events |
 | Only warn | The estimate would stay wrong |
 
-These were rejected by reasoning, and not built. A feed that thins to a trickle is still missed. The tests are in `tests/omop/test_outages.py`.
+These were rejected by reasoning, and not built. A feed that thins to a trickle is still missed. The tests are in `tests/data/omop/test_outages.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_retired_barred_concept`). The concept's former
 
 **Fix.** `data/omop/bars.py` needs each to be standard and in the ancestry. Otherwise the site declines every new study, registers nothing new, and names the id in its own log.
 
-**Test.** `test_a_bar_that_cannot_be_applied_closes_the_site` in `tests/omop/test_lost_records.py`.
+**Test.** `test_a_bar_that_cannot_be_applied_closes_the_site` in `tests/data/omop/test_lost_records.py`.

@@ -10,4 +10,4 @@
 
 **What is left.** A site that records a fraction of its outcomes stays in. The 50 is the flat tables' judgement, and was not tuned here.
 
-**Tests:** `tests/omop/test_blind_sites.py`.
+**Tests:** `tests/data/omop/test_blind_sites.py`.

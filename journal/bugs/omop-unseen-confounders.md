@@ -12,4 +12,4 @@
 
 **What is left.** The estimate keeps its bias; only the interval allows for it. A barred concept may share a cell with a listed one, which widens the interval needlessly. If every site bars some listed concept, none is set apart.
 
-**Tests:** `tests/omop/test_blind_sites.py`.
+**Tests:** `tests/data/omop/test_blind_sites.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`omop_unsigned_ids_vanish`). Hashed ids of 2^63 or m
 
 **Fix.** `cells.as_ids` keeps an unsigned id's bits, and raises for a fraction, an overflow or lost digits.
 
-**Test.** `test_unsigned_ids_lose_no_patient` and `test_no_value_becomes_a_blank_or_another_value` in `tests/omop/test_every_form.py`.
+**Test.** `test_unsigned_ids_lose_no_patient` and `test_no_value_becomes_a_blank_or_another_value` in `tests/data/omop/test_every_form.py`.

@@ -11,4 +11,4 @@ The case `one_table_at_two_sites`.
   now has a median of 13.9 (12.6 without the variances) and is at least 5.7, where 4.6 is needed. In 180 sound pairs of one size it is at most -16. One copy is found among 1,000 simulated sites of one size, with no other. The bound of 1% on false alarms
   takes the figures as independent, so it is looser with near-duplicate covariates, or in a trial with arms of fixed size. We did not measure that.
 - **Left.** Sites that share only some patients, and sites so small that the noise is as large as sampling error. A copy's `own` interval is as wide as its share of the network's.
-- **Test.** `tests/estimation/pipeline/test_same_patients.py`.
+- **Test.** `tests/combining/judging/test_same_patients.py`.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`outage_missed_in_date_order`). The same rows gave t
 
 **Fix.** That shortcut is gone.
 
-**Test.** `test_an_outage_is_found_in_many_rows_that_are_in_order_of_date` in `tests/omop/test_outages.py`.
+**Test.** `test_an_outage_is_found_in_many_rows_that_are_in_order_of_date` in `tests/data/omop/test_outages.py`.

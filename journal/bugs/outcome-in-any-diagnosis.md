@@ -10,7 +10,7 @@ Found by a model tester of the study language and clients. Script: `outcome_in_a
   cohort. It counts the patients who are unknown though a recorded value of theirs could have decided the answer. If
   they are over 2% of that answer's patients, and pass the noisy threshold in patients, the site refuses, and names the
   column and two remedies. Patients with no part recorded are merely lost, and do not count.
-- **Test.** `tests/estimation/pipeline/test_meant_conditions.py`
+- **Test.** `tests/cohort/vetting/test_meant_conditions.py`
 - **Cost.** Such a study must say what a blank means. Below 2% it runs, and its effect may be off by about that share of
   itself. Each such outcome costs a pass over at most about 262,144 cohort rows.
 - **What failed.** Counting the events that were known in spite of a blank was the first idea. It would miss rare

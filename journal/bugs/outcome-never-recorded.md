@@ -9,6 +9,6 @@ Found by a model tester of the estimates. Script: `outcome_never_recorded`.
 **Fix.** `site/score/unobserved.py` runs that search within each arm, on recorded against missing, along each covariate and along the fitted chance. Such patients get
 Manski's bound, and the check `unobserved_outcomes` names the covariate. They are counted apart from closed arms, whose warning advises the overlap population, which would not help here.
 
-**Test.** `tests/estimation/pipeline/test_unrecorded_outcomes.py`: a flag, one arm, a number's end, and two flags together.
+**Test.** `tests/scoring/test_unrecorded_outcomes.py`: a flag, one arm, a number's end, and two flags together.
 
 **Cost.** The script's interval is ±0.41.

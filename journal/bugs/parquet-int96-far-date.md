@@ -5,5 +5,5 @@ Found by a model tester of the connectors. Script: `parquet_int96_far_date`.
 - **How it showed.** The never-treated passed `first_dose - admitted <= 2`, which gave -0.071 for -0.1.
 - **Cause.** Arrow reads INT96 as nanoseconds, which overflow after 2262.
 - **Fix.** It is read as microseconds.
-- **Test.** `tests/site/tables/test_dates.py`
+- **Test.** `tests/data/sources/test_dates.py`
 - **Cost.** None.

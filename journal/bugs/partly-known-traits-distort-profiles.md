@@ -8,4 +8,4 @@
 
 **Fix.** A profile is fitted without the batches whose sites know only some of its traits. The errors are now under 0.03, and intervals about half as wide. Such sites get a batch of their own, which adds one more draw of noise. A site too small for an effect of its own stays in.
 
-**Test.** `tests/estimation/pipeline/test_partly_known_traits.py`.
+**Test.** `tests/combining/profiles/test_partly_known_traits.py`.

@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `postgres_blocked_sigterm`.
 - **Cause.** Nothing ended the query.
 - **Fix.** As in [locked-database-stops-begun-study](locked-database-stops-begun-study.md). A node that is stopping also
   cancels any query.
-- **Test.** `tests/site/tables/test_postgres.py`
+- **Test.** `tests/data/sources/test_postgres.py`
 - **Cost.** None.

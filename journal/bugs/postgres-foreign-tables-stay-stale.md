@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`postgres_foreign_tables_stay_stale`). After the war
 
 **Fix.** A schema with a view, a foreign table or a row policy has no known version, and nothing from it is reused. Any other's is taken inside the read, with the server's start time, so a rebuilt server differs too.
 
-**Test.** `test_no_cohort_of_a_foreign_table_is_reused` in `tests/omop/test_postgres.py`.
+**Test.** `test_no_cohort_of_a_foreign_table_is_reused` in `tests/data/omop/test_postgres.py`.

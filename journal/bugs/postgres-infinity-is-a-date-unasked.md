@@ -6,4 +6,4 @@ A tester found it before any release had it (`postgres_infinity_is_a_date_unaske
 
 **Fix.** Dates are no longer rewritten.
 
-**Test.** `test_a_filler_among_instants_on_several_clocks_is_asked_about` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_a_filler_among_instants_on_several_clocks_is_asked_about` in `tests/data/sources/test_as_meant.py`.

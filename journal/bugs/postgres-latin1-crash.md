@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `postgres_latin1_crash`.
 - **Cause.** The client's encoding was not set.
 - **Fix.** It is UTF-8. A SQL_ASCII database states no encoding, so its bytes come as they are. From any typed source,
   text that is not UTF-8 sets aside only its column.
-- **Test.** `tests/site/tables/test_postgres.py` and `test_unused_columns.py`
+- **Test.** `tests/data/sources/test_postgres.py` and `test_unused_columns.py`
 - **Cost.** None.

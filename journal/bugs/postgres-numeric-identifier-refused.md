@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`postgres_numeric_identifier_refused`). A `numeric(1
 
 **Fix.** It does.
 
-**Test.** `test_a_declared_numeric_identifier_keeps_its_digits` in `tests/site/tables/test_postgres.py`.
+**Test.** `test_a_declared_numeric_identifier_keeps_its_digits` in `tests/data/sources/test_postgres.py`.

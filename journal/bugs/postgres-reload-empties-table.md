@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`postgres_reload_empties_table`). A confounder's tab
 
 **Fix.** `postgres.read_only` ends every read by comparing the tables that it has locked with those of its snapshot. If one was truncated, remade or swapped, nothing from that read counts, a refusal included.
 
-**Test.** `test_a_table_that_is_reloaded_meanwhile_does_not_pass_for_empty` in `tests/omop/test_postgres.py`, and `test_a_partition_that_is_reloaded_as_the_read_begins_is_not_lost` in `tests/site/tables/test_postgres.py`.
+**Test.** `test_a_table_that_is_reloaded_meanwhile_does_not_pass_for_empty` in `tests/data/omop/test_postgres.py`, and `test_a_partition_that_is_reloaded_as_the_read_begins_is_not_lost` in `tests/data/sources/test_postgres.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** If the number is the same throughout each of the study's clusters, each cluster counts once.
 
-**Test.** `test_a_practices_own_score_is_no_code_though_a_patients_may_be` in `tests/estimation/pipeline/test_column_meanings.py`.
+**Test.** `test_a_practices_own_score_is_no_code_though_a_patients_may_be` in `tests/cohort/vetting/test_column_meanings.py`.
 
 **Left.** A study that names no `cluster` is still asked.

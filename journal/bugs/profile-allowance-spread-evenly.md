@@ -21,6 +21,6 @@ Four sites of 8,000, where barred patients would have a risk of 0.9. Each cell h
 
 **What is left.** Just past a step in the barred share, the basis smooths the allowance as it does any jagged effect. It falls short there only if the unseen outcome is near its worst. [Fixed since](allowance-halved-at-a-step.md).
 
-**Test.** `tests/estimation/pipeline/test_barred_profiles.py`
+**Test.** `tests/combining/profiles/test_barred_profiles.py`
 
 **Cost.** Profiles among the barred are up to twice as wide, and others are mostly narrower.

@@ -1,6 +1,6 @@
 # Profiles, `borrowed` and `whole_network` can cover too seldom
 
-Recorded by the project's own accuracy benchmarks. None is fixed, and each has a test in `tests/estimation/pipeline/test_open_profiles.py` that is expected to fail.
+Recorded by the project's own accuracy benchmarks. None is fixed, and each has a test in `tests/combining/profiles/test_open_profiles.py` that is expected to fail.
 
 - **Jagged effects.** At 15,000 rows, profiles covered 79% and 85% in two runs of 12 draws, each with a standard error of 4 points. The variance off the basis counts only once
   it is significant. Counting the largest grid's estimate regardless gave 87% against 85%, which is no cure, and was left out. Allowing for all that the rows cannot

@@ -20,7 +20,7 @@ Nothing more leaves the site. Flags are tuned one by one in the pooled fit and t
 **What failed.** That first form freed 16 effects' worth, with tails as heavy as Cauchy's. With 50 covariates it raised the SE from 1.13 to 1.35 of the oracle's; the final one has 1.15 or so.
 It also overfitted a site of 12 rows, so a site now frees one effect for each 20 rows, up to eight. Heavy tails for numbers in the search raised the error in one world from 0.047 to 0.051, and were taken out.
 
-**Test.** `tests/estimation/pipeline/test_main_effects.py`.
+**Test.** `tests/learner/test_main_effects.py`.
 
 **Cost.** At 4,800 rows the SE is 2 to 10% larger.
 

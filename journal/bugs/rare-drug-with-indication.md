@@ -13,6 +13,6 @@ rarer label. After 100 steps a fit is withheld from the Map and Fit rounds, and 
 **What failed.** More steps alone passed the script on three seeds, but not a like world with the search on (0.557 for 0). The penalties were tuned to the overshooting step, so they
 vanished, and coefficients reached 400,000. Neither a step nor the tuning now moves a logistic coefficient by more than 3. Those fits then took 2 to 7 passes, where they had taken up to 92.
 
-**Test.** `tests/estimation/pipeline/test_convergence.py`. All of its three draws fail on 0.3.0.
+**Test.** `tests/learner/test_convergence.py`. All of its three draws fail on 0.3.0.
 
 **Cost.** A rare treatment or outcome reads more rows for its curvature. It was not timed.

@@ -6,4 +6,4 @@ A tester found it before any release had it (`records_begin_taken_for_filler`). 
 
 **Fix.** It is measured from the nearest ones.
 
-**Test.** `test_the_day_on_which_records_begin_is_no_filler` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_the_day_on_which_records_begin_is_no_filler` in `tests/data/sources/test_as_meant.py`.

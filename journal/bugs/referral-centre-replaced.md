@@ -10,7 +10,7 @@ Found by a model tester of combining unlike sites, with `referral_centre_replace
 the outcome differently. So the risk may differ only by 2 in log odds for each standard deviation by which the site's Table 1 differs. Seeds 1 and 2 give
 -0.041 and -0.040, seed 3 passes too, and no site is replaced.
 
-**Tests.** The first two in `tests/estimation/pipeline/test_case_mix.py`. The second is the guard, and passed before.
+**Tests.** The first two in `tests/combining/judging/test_case_mix.py`. The second is the guard, and passed before.
 
 **Cost.** A site that both miscounts the outcome and has very different patients can be excused.
 

@@ -20,7 +20,7 @@ Intervals that cover, of four draws at six sites of 60,000, and their mean width
 | Sicker, with costs counted too low | 0, 0.036 | 4, 0.085 |
 | Like patients, and counts too few | 4, 0.0057 | 4, 0.0057 |
 
-**Tests.** `test_the_interval_covers_when_a_miscounting_site_has_sicker_patients` and the two after it, in `tests/estimation/pipeline/test_case_mix.py`.
+**Tests.** `test_the_interval_covers_when_a_miscounting_site_has_sicker_patients` and the two after it, in `tests/combining/judging/test_case_mix.py`.
 
 **Cost.** The widths above. Nothing changes where no site is discordant.
 

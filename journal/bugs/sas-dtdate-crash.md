@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `sas_dtdate_crash`.
 - **Cause.** pyreadstat took the seconds for days, and only some kinds of exception became a TableError.
 - **Fix.** As in [stata-date-formats](stata-date-formats.md). Any reader's exception is now a TableError; see
   [node-log-quotes-a-row](node-log-quotes-a-row.md).
-- **Test.** `tests/site/tables/test_display_formats.py`
+- **Test.** `tests/data/sources/test_display_formats.py`
 - **Cost.** None.

@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `sas_time_over_a_day`.
 - **Cause.** pyreadstat keeps only the time of day.
 - **Fix.** As in [stata-date-formats](stata-date-formats.md). A time outside 0 to 24 hours sets its column aside as a
   length of time. Values beyond a year are datetimes that are shown as times.
-- **Test.** `tests/site/tables/test_display_formats.py`
+- **Test.** `tests/data/sources/test_display_formats.py`
 - **Cost.** Such a column must be saved as a number.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`scale_hides_declared_missing_code`). 999 hours was 
 
 **Fix.** The snapshot keeps each column's `Origin`. Declared and suspected codes are sought among the numbers that the hospital wrote. A declared code that is an ordinary value in the hospital's units, as 99 micromoles is, stays a value.
 
-**Test.** `test_a_declared_code_is_blank_whatever_the_scale` and the two after it in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_a_declared_code_is_blank_whatever_the_scale` and the two after it in `tests/data/sources/test_as_meant.py`.

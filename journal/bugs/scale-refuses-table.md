@@ -6,5 +6,5 @@ Found by a model tester of the connectors. Script: `scale_refuses_table`.
 - **Cause.** That fault raised an error, where others set the column aside.
 - **Fix.** It sets the column aside. So do two columns of one name, and numbers that a few words such as "not done"
   outnumber, which had become categories.
-- **Test.** `tests/site/tables/test_unused_columns.py`
+- **Test.** `tests/data/sources/test_unused_columns.py`
 - **Cost.** Over 20 numeric codes beside one common word must now be listed under `text`.

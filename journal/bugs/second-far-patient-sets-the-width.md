@@ -13,4 +13,4 @@ The intervals that cover fell from 16 to 10. So even the rule for a lone patient
 **No fix is possible.** A site cannot tell two wrong costs from two rare true ones, and the width is not the noise's. In the test's network the standard error is 13.5,
 13.0 with no noise, and 9.5 for a plain difference of means. The narrow interval of 0.3.0 came from cutting rare far outcomes out of the mean, which was that bug.
 
-**Test.** `test_a_second_far_patient_does_not_set_the_width` in `tests/estimation/pipeline/test_open_biases.py`, expected to fail.
+**Test.** `test_a_second_far_patient_does_not_set_the_width` in `tests/whole_studies/test_open_biases.py`, expected to fail.

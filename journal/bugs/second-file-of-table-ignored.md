@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`second_file_of_table_ignored`). Without `condition_
 
 **Fix.** Numbered files are parts of their table. Any other file with its name and columns is asked about, unless it is marked as a copy.
 
-**Test.** `test_tables_that_are_saved_in_any_way_give_one_cohort` in `tests/omop/test_every_form.py`. Also `test_a_file_that_may_be_a_part_or_a_copy_is_asked_about`.
+**Test.** `test_tables_that_are_saved_in_any_way_give_one_cohort` in `tests/data/omop/test_every_form.py`. Also `test_a_file_that_may_be_a_part_or_a_copy_is_asked_about`.

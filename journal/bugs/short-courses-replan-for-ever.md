@@ -11,4 +11,4 @@ My first guess was that the floor under the noise was too strict. The floor was 
 **Fix.** In a site's fit of a hazard, a row is at risk for at least a 1,024th of the follow-up, and the loss goes on rising past the cap. No site then asked for more noise, on those seeds, with courses of one or three days.
 [A study's plans are also limited](../answers-stand.md#one-way-to-plan-again), so no other cause can repeat for ever.
 
-**Test.** The last two in `tests/estimation/learner/test_hazards.py`, and `test_a_study_ends_though_no_plan_suits_a_site_that_always_declines_a_round`.
+**Test.** The last two in `tests/learner/test_hazards.py`, and `test_a_study_ends_though_no_plan_suits_a_site_that_always_declines_a_round`.

@@ -4,4 +4,4 @@
 
 **The cause.** Patients over rows was rounded to eighths, and so to 0. **The fix.** Rows over patients is rounded to an eighth of a doubling, after noise. Table 1 and the other counts use the cohort's patients, and not only those with an outcome. The script now gives -0.048 (-0.055 to -0.040).
 
-**Tests** are in `tests/estimation/pipeline/test_repeated_rows.py`.
+**Tests** are in `tests/cohort/test_repeated_rows.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A site that has all the usual levels needs 33 patients in others, the count at which a level is surely named. The tester's script then passed on 20 seeds of 20.
 
-**Test.** `test_levels_that_small_sites_cannot_name_are_no_other_codes` in `tests/estimation/pipeline/test_column_meanings.py`.
+**Test.** `test_levels_that_small_sites_cannot_name_are_no_other_codes` in `tests/cohort/vetting/test_column_meanings.py`.
 
 **Cost.** At a site of under 660 patients, a second spelling in fewer than 33 of them is no longer reported by this check.

@@ -23,7 +23,7 @@ Before, 20 of 324 left a sound site out: 12 maternity, 4 women's and 4 newly joi
 and were written beside the fixes.
 `python -m benchmarks.accuracy.refusals --seeds 1` left out none of 856 synthetic sites, and none of 3,299 in the three public data sets.
 
-**Test.** `tests/estimation/pipeline/test_unlike_hospitals.py`
+**Test.** `tests/cohort/vetting/test_unlike_hospitals.py`
 
 **Partly undone.** At first the name was trusted in every study. A sex filled with zeros then left its confounding in the estimate with no warning, which 0.3.0 had caught, and
 that is worse than leaving a women's hospital out of a subgroup by name. The count of 324 studies is from before this.

@@ -6,4 +6,4 @@ A tester of 0.5.0 found it (`stray_quotes_swallow_records`). Risks fell by 60%.
 
 **Fix.** There is one reader of CSV files, `data/sources/delimited.py`.
 
-**Test.** `test_stray_quotes_swallow_no_records` in `tests/omop/test_every_form.py`.
+**Test.** `test_stray_quotes_swallow_no_records` in `tests/data/omop/test_every_form.py`.

@@ -26,4 +26,4 @@ Profiles still use the plain scores, so one that gives such a column allows for 
 
 A tester then showed that scaling is [not enough](subgroup-tied-to-covariate-stays-confounded.md), and the refit was added to it.
 
-**Tests.** `tests/pooled/test_unadjusted_subgroups.py`.
+**Tests.** `tests/learner/test_unadjusted_subgroups.py`.

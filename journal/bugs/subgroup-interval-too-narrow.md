@@ -33,4 +33,4 @@ Percent covered, and the half-width over the right one. Each row has 100 network
 
 **What failed.** Without the lower degrees of freedom, and with the estimate merely clipped to its range, small networks covered 89% to 94%.
 
-**Test.** `tests/estimation/pipeline/test_uneven_spread.py`
+**Test.** `tests/combining/test_uneven_spread.py`

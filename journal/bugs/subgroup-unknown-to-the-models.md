@@ -8,4 +8,4 @@
 
 **Fix.** [A second set of models](../subgroup-models.md), with its own allowances.
 
-**Test.** `tests/pooled/test_unadjusted_subgroups.py`.
+**Test.** `tests/learner/test_unadjusted_subgroups.py`.

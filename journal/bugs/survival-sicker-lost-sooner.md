@@ -27,6 +27,6 @@ Bias in the treated arm's risk, at 4 sites of 100,000, over 5 draws:
 
 The fourth row is most of the recorded bug that nothing allows for the hazards' shape. The control arm there is still 0.004 low, about 2 of its standard errors.
 
-**Test.** `test_both_risks_are_right_when_loss_depends_on_the_covariates` in `tests/estimation/pipeline/test_follow_up_shapes.py`.
+**Test.** `test_both_risks_are_right_when_loss_depends_on_the_covariates` in `tests/scoring/test_follow_up_shapes.py`.
 
 **Cost.** One more model in every survival study. The first world's standard error is 0.0041, where it was a false 0.0031.

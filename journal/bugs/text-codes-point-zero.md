@@ -6,6 +6,6 @@ Found by a model tester of the connectors. Script: `text_codes_point_zero`.
 - **Cause.** Only identifiers and `[codes]` dropped the ending.
 - **Fix.** A column of text drops it if every value has it. Conditions follow [the one
   rule](decimal-codes-not-adjusted.md).
-- **Test.** `tests/site/tables/test_formats.py`
+- **Test.** `tests/data/sources/test_formats.py`
 - **Cost.** None.
 - **What failed.** Dropping it from each cell would merge the ICD-9 codes 428.0 and 428.

@@ -8,5 +8,5 @@ Found by a model tester of the clients and connectors. Scripts: `text_digits_ski
 - **Cause.** A condition reads such text as numbers, but the vote and each check asked for the kind `number`.
 - **Fix.** Sites vet the numbers that a condition makes of the text, and the planner turns named levels into numbers for
   the vote. Units are compared only under an unquoted threshold, since a ward or a postcode has none.
-- **Test.** `tests/estimation/pipeline/test_hidden_miscodings.py`
+- **Test.** `tests/cohort/vetting/test_hidden_miscodings.py`
 - **Cost.** A profile names 48 values. Where those hold under half of the patients, a site is checked but has no vote.

@@ -6,5 +6,5 @@ Found by a model tester of the clients and connectors. Script: `text_setting_res
 - **Cause.** Arrow's cast spelt them, and text was compared letter by letter.
 - **Fix.** As in [long-codes-as-text](long-codes-as-text.md) and
   [decimal-codes-not-adjusted](decimal-codes-not-adjusted.md).
-- **Test.** `tests/site/tables/test_formats.py` and `tests/estimation/pipeline/test_meant_conditions.py`
+- **Test.** `tests/data/sources/test_formats.py` and `tests/cohort/vetting/test_meant_conditions.py`
 - **Cost.** None.

@@ -10,4 +10,4 @@ Asking every file with semicolons was the review's proposal. It would have stopp
 
 The first fix covered flat tables alone. Saving an OMOP table in 50 everyday forms showed the same misreading there, and that a row of bare separators counted as a record of nobody.
 
-**Tests.** `tests/site/tables/test_numbers_in_text.py`, and in `tests/omop/test_files.py`, `test_points_that_may_mark_thousands_need_the_decimal_mark` and `test_an_empty_row_is_no_record_and_a_blank_concept_is_unmapped`. `test_decimal_commas_get_a_message_and_then_work` now asks for the right table with no setting.
+**Tests.** `tests/data/sources/test_numbers_in_text.py`, and in `tests/data/omop/test_files.py`, `test_points_that_may_mark_thousands_need_the_decimal_mark` and `test_an_empty_row_is_no_record_and_a_blank_concept_is_unmapped`. `test_decimal_commas_get_a_message_and_then_work` now asks for the right table with no setting.

@@ -28,7 +28,7 @@ Coverage of 95% intervals for the noisy patients, before and after, from the sam
 With no effect, the test rejected in 30% to 34% of draws for the cost, the binary outcome and survival, and now in none. With an even spread it rejects in 2%, as before.
 With idle modifiers the ridge still draws the flag's effect 0.6 standard errors towards the mean. An earlier run of that row, with 70 draws, covered in 0.93.
 
-**Test.** `tests/estimation/pipeline/test_uneven_variance.py`. A new array redraws all of a summary's noise, which took the age curve in
+**Test.** `tests/combining/profiles/test_uneven_variance.py`. A new array redraws all of a summary's noise, which took the age curve in
 `test_a_level_that_every_site_hides_is_allowed_for_in_the_other` past its cap of 0.45. Three of nine draws do that, with this fix or without, and the usual width is 0.35.
 It is now checked without noise, where it is 0.30, against 0.35.
 

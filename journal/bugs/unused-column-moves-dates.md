@@ -6,4 +6,4 @@ A tester found it before any release had it (`unused_column_moves_dates`). A coh
 
 **Fix.** Dates stay on their own clocks. Their offsets are kept, and apply only where two instants meet.
 
-**Test.** `test_another_column_s_zone_moves_no_date` in `tests/site/tables/test_as_meant.py`.
+**Test.** `test_another_column_s_zone_moves_no_date` in `tests/data/sources/test_as_meant.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** [One model of stored times](../what-a-stored-time-means.md). Where a study depends on the first two, the hospital is asked.
 
-**Test.** The last three in `tests/site/tables/test_time_zones.py`. The study in `test_evenings_saved_in_utc_keep_their_day_or_are_asked_about` was the same by either reading, so it rightly draws no question. It now depends on the day, and the test requires the question.
+**Test.** The last three in `tests/data/sources/test_time_zones.py`. The study in `test_evenings_saved_in_utc_keep_their_day_or_are_asked_about` was the same by either reading, so it rightly draws no question. It now depends on the day, and the test requires the question.

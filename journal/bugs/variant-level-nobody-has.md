@@ -10,6 +10,6 @@ cohort in a plain study had the same fault. And `modifiers` checked no level at 
 **Fix.** The reference is unseen if the other levels' rows leave no more than noise could: 60 times the root of the number of sites, and at most half of
 an equal share. A curve drops every point that `predict` would refuse for lack of patients.
 
-**Test.** `test_a_level_that_the_cohort_lacks_has_no_effect`, in `tests/estimation/pipeline/test_modifier_levels.py`.
+**Test.** `test_a_level_that_the_cohort_lacks_has_no_effect`, in `tests/combining/profiles/test_modifier_levels.py`.
 
 **Cost.** A reference level with only a few dozen patients has no effect. The 60 is a judgement, tried only at the default noise.

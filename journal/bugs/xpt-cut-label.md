@@ -8,4 +8,4 @@ Found by a model tester of SAS and Stata files. Script: `xpt_cut_label_refuses_t
   We also turned each name into Python's standard one, and then no spelling of `euc-kr`, `euc-jp` or `macintosh` worked (`euc_encoding_refused`).
 - **Fix.** Nothing uses the labels, so those of 40 bytes are blanked before the library sees the header. It costs nothing.
   In a cell the two cases cannot be told apart, so the message gives the remedy for each. A name that iconv lacks is refused with the way to spell it.
-- **Tests.** The last four in `tests/site/tables/test_display_formats.py`.
+- **Tests.** The last four in `tests/data/sources/test_display_formats.py`.

@@ -13,7 +13,7 @@ import numpy as np
 from scipy.special import expit
 from sklearn.linear_model import LogisticRegressionCV
 
-from tests.sparse.test_studies import CODES, STUDY, study_of
+from tests.learner.sparse.test_studies import CODES, STUDY, study_of
 
 HORIZON = STUDY["follow_up"]["horizon"]
 

@@ -12,7 +12,7 @@ from scipy.special import expit
 from scipy.stats import norm
 
 from benchmarks.accuracy.hospitals import WORLDS, _hospital
-from tests.estimation.pipeline.wards import wards
+from tests.worlds.wards import wards
 
 DRAWS = 100
 

@@ -5,8 +5,8 @@ import sys
 import numpy as np
 from scipy.special import expit
 from sklearn.ensemble import RandomForestRegressor
-from tests.estimation.pipeline.test_modifier_levels import network
-from tests.estimation.pipeline.wards import run
+from tests.combining.profiles.test_modifier_levels import network
+from tests.worlds.wards import run
 
 from fedeffect.study.memory import MemoryTable
 

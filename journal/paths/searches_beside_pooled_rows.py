@@ -12,8 +12,8 @@ from sklearn.ensemble import HistGradientBoostingClassifier
 from sklearn.metrics import log_loss
 from sklearn.model_selection import KFold
 
-from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
-from tests.estimation.pipeline.test_open_biases import wave
+from tests.worlds.bedside import linear, network, studied, two_signs
+from tests.whole_studies.test_open_biases import wave
 
 
 def peculiar(c):

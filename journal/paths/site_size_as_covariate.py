@@ -9,7 +9,7 @@ from functools import partial
 import numpy as np
 
 from journal.paths.small_sites_search import MIXED, peculiar
-from tests.estimation.pipeline.bedside import network, studied
+from tests.worlds.bedside import network, studied
 
 WORLDS = {"W12": (1, MIXED), "half of the small sites": (1, MIXED + (201,) * 12), "sound": (0, MIXED)}
 

@@ -19,7 +19,7 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.study.parse import parse_study
 from fedeffect.learner.planning.sparse import pipeline as P
-from tests.omop import records as cdm
+from tests.data.omop import records as cdm
 
 P.LEAK = []
 

@@ -12,7 +12,7 @@ from unittest.mock import patch
 import numpy as np
 
 from fedeffect.learner.site import site_fit
-from tests.estimation.pipeline.bedside import linear, network, studied, two_signs
+from tests.worlds.bedside import linear, network, studied, two_signs
 
 
 def peculiar(strength, c):

@@ -5,7 +5,7 @@ from multiprocessing import Pool
 
 import numpy as np
 
-from tests.estimation.pipeline.hidden import Hidden, run
+from tests.worlds.hidden import Hidden, run
 
 WORLDS = [
     ((5000,) * 2, 0.1, True),

@@ -1,6 +1,6 @@
 # Ported tests: proxies
 
-All are in `tests/estimation/pipeline/test_proxies.py` unless a file is named. The rest keep their limits.
+All are in `tests/designs/test_proxies.py` unless a file is named. The rest keep their limits.
 
 | Test | Change | Why |
 |---|---|---|

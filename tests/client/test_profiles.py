@@ -12,7 +12,7 @@ import pytest
 from fedeffect.client import profiles
 from fedeffect.client.frames import with_effects
 from fedeffect.combining.bundle import Bundle
-from tests.estimation.pipeline.wards import COVARIATES, run, wards
+from tests.worlds.wards import COVARIATES, run, wards
 
 ROWS = 3000
 

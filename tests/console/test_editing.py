@@ -12,9 +12,9 @@ from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
 from tests.console.browser import browser, console
 from tests.console.test_acting import choose, download, id_on, press
+from tests.data.omop import test_atlas as atlas
 from tests.end_to_end.network import PATIENCE_S
 from tests.faults.running import Running
-from tests.omop import test_atlas as atlas
 
 STUDY = omop.Question().document() | {
     "title": "Alfazide versus bravozide",

@@ -21,7 +21,7 @@ from fedeffect.synth.omop import Question
 from fedeffect.wire.shown import Shown
 from tests.console.results import described, estimate, shown, with_outcomes
 from tests.console.test_paper import TRIAL, paper, words
-from tests.estimation.pipeline.test_survival import SURVIVAL, network, run
+from tests.scoring.test_survival import SURVIVAL, network, run
 
 OMOP = Question().document()
 

@@ -9,7 +9,7 @@ from fedeffect.messages.cohort.concept_counts import ConceptCounts
 from tests.coordinator.scheduling.test_changing_sites import statuses
 from tests.coordinator.test_presence import poll, started
 from tests.coordinator.test_sealed_rounds import SOME, SomeSeal, StopgapSite, start, version
-from tests.estimation.pipeline.wards import known
+from tests.worlds.wards import known
 
 
 def test_a_site_with_bad_envelopes_is_not_said_to_have_declined(simulated):

@@ -26,7 +26,7 @@ from fedeffect.study.model import StudyError
 from fedeffect.study.omop.events import Cells
 from fedeffect.study.parse import parse_study
 from fedeffect.study.writing import as_written
-from tests.omop import records as cdm
+from tests.data.omop import records as cdm
 
 DAYS, NEVER = 3, 99
 ENTRY = {"event": "admission", "treatment": "target", "grace_days": DAYS}

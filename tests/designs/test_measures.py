@@ -13,7 +13,7 @@ from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
 from fedeffect.study.series import parse_series
 from fedeffect.study.writing import as_written
-from tests.omop import records as cdm
+from tests.data.omop import records as cdm
 
 FIRST, LAST = 5, 20
 MEASURES = {

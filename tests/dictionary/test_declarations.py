@@ -17,11 +17,11 @@ from fedeffect.planning.cohort.declarations import MOST_NAMED, Hospitals
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.site.catalogue import offer
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline import test_lacking as lacking
-from tests.estimation.pipeline.declaring import declaring
-from tests.estimation.pipeline.test_modifier_levels import network as modified
-from tests.estimation.pipeline.test_open_predictions import coverage
-from tests.estimation.pipeline.wards import BINARY, check, covers, study, tables, true_effect, wards
+from tests.combining.judging import test_lacking as lacking
+from tests.combining.profiles.test_modifier_levels import network as modified
+from tests.combining.profiles.test_open_predictions import coverage
+from tests.worlds.declaring import declaring
+from tests.worlds.wards import BINARY, check, covers, study, tables, true_effect, wards
 
 
 class Network:

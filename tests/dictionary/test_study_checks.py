@@ -8,7 +8,7 @@ from fedeffect.dictionary.studies import check_study
 from fedeffect.study.check import Offer
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.declaring import declaring, lines_in
+from tests.worlds.declaring import declaring, lines_in
 
 STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "binary", "covariates": ["age"]}
 SURVIVAL = {"outcome_type": "survival", "follow_up": {"time": "days", "horizon": 90}}

@@ -23,7 +23,7 @@ from fedeffect.site import answers, pooled_answers
 from fedeffect.study.memory import MemoryTable
 from tests.disclosure.test_sealing import EVERY_SEED, Network, held_by, summary_of, sums_of
 from tests.disclosure.test_sealing_limits import total_of
-from tests.estimation.pipeline.wards import BINARY, known, run, ward, wards
+from tests.worlds.wards import BINARY, known, run, ward, wards
 
 
 def with_her(secret):

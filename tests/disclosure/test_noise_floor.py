@@ -19,7 +19,7 @@ from fedeffect.messages.sealed import protection_in
 from fedeffect.messages.sections import answered
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import BINARY, run, ward
+from tests.worlds.wards import BINARY, run, ward
 
 COLUMNS = ward(1500, 0) | {"weeks": np.random.default_rng(0).exponential(30, 1500)}
 STUDIES = {

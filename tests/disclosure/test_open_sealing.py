@@ -6,9 +6,9 @@ from fedeffect.exact.message import Message
 from fedeffect.local import inprocess
 from fedeffect.messages.protocol import BadSummary, Limits
 from tests.disclosure.test_sealing_limits import total_of
-from tests.estimation.pipeline.wards import run, wards
-from tests.sparse import network
-from tests.sparse.test_stage import make
+from tests.learner.sparse import network
+from tests.learner.sparse.test_stage import make
+from tests.worlds.wards import run, wards
 
 
 def test_the_sparse_stages_counts_have_their_noise_under_a_lax_policy(tmp_path):

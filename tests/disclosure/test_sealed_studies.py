@@ -18,7 +18,7 @@ from fedeffect.local import inprocess
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
-from tests.estimation.networks import synthetic
+from tests.worlds.networks import synthetic
 
 
 @pytest.fixture(scope="module")

@@ -5,7 +5,7 @@ import numpy as np
 from benchmarks.privacy import reader
 from benchmarks.privacy.wards import BINARY, DETAILED, network, run
 from fedeffect.messages.protocol import Limits
-from tests.estimation.pipeline.wards import known
+from tests.worlds.wards import known
 
 
 @known("K9: she is in many sums, and more noise would widen subgroups' intervals")

@@ -11,7 +11,7 @@ from fedeffect.wire.dial import Rejected
 from fedeffect.wire.dictionary_api import Proposal
 from tests.end_to_end.hospitals import ROWS, table, write_study
 from tests.end_to_end.network import Network, fedeffect, fedeffect_json
-from tests.estimation.pipeline.declaring import lines_in
+from tests.worlds.declaring import lines_in
 
 
 def changed_sites(folder, change):

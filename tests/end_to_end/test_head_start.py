@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from tests.omop import records as cdm
+from tests.data.omop import records as cdm
 
 _SCRIPT = """
 import sys

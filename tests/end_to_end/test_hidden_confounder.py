@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import tomli_w
 
 from tests.end_to_end.network import Network, fedeffect
-from tests.estimation.pipeline.hidden import Hidden
+from tests.worlds.hidden import Hidden
 
 
 def test_strong_proxies_are_published_and_audited_and_useless_ones_fail_with_the_cause(tmp_path):

@@ -8,7 +8,7 @@ from fedeffect.data.omop import history
 from fedeffect.exact import native
 from fedeffect.exact.sparse import SparseFlags, concept_hashes
 from fedeffect.study.omop.events import Cells
-from tests.sparse.network import HeldHistory
+from tests.learner.sparse.network import HeldHistory
 
 
 @pytest.fixture(autouse=True, params=["kernels", "numpy"])

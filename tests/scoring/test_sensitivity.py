@@ -19,8 +19,8 @@ from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.score.sealed import score_layout
 from fedeffect.messages.summaries import sealed_layout
 from fedeffect.site import answers
-from tests.pooled.hospitals import BINARY, SURVIVAL, Hospitals, hospitals
 from tests.scoring.worlds import binary, plan_of, survival, vector_of
+from tests.worlds.hospitals import BINARY, SURVIVAL, Hospitals, hospitals
 
 MOST = 1.5 * CLIP_FACTOR
 """The limit is on her weighted residual. Her prediction can add a fifth to that, and the sum is squared."""

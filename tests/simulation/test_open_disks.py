@@ -4,10 +4,10 @@ import asyncio
 from contextlib import suppress
 
 from fedeffect.ledger import Unavailable
-from tests.estimation.pipeline.wards import known
 from tests.simulation.ledger_scenarios import eventually
 from tests.simulation.test_resizing import THREE, serving
 from tests.simulation.world import simulate
+from tests.worlds.wards import known
 
 
 @known("L7: a majority of old disks cannot know that anything is missing")

@@ -11,7 +11,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.site.access.policy import Release
 from fedeffect.site.omop.offer import concept_counts
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline.wards import known
+from tests.worlds.wards import known
 
 ROWS, FLAGGED = 400, 100
 

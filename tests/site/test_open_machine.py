@@ -9,8 +9,8 @@ from aiohttp.test_utils import make_mocked_request
 
 from fedeffect.client.console.guard import refusal
 from fedeffect.planning.planner import first_step
-from tests.estimation.pipeline.wards import known
 from tests.site.harness import Hospital, patients, question
+from tests.worlds.wards import known
 
 
 @known("K26: a site keeps its copy of the table unencrypted")

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.study.model import StudyError
-from tests.estimation.pipeline.wards import run, wards
+from tests.worlds.wards import run, wards
 
 
 def test_a_study_that_is_too_wide_is_refused_before_any_site_works():

@@ -8,7 +8,7 @@ import numpy as np
 import hardworld, stand_in
 from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.messages.protocol import Limits
-from tests.sparse import network
+from tests.learner.sparse import network
 
 
 def one(job):

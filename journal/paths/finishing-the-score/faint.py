@@ -1,7 +1,7 @@
 # ruff: noqa
 import sys, tempfile, numpy as np
 from stage import *
-from tests.sparse.test_stage import make
+from tests.learner.sparse.test_stage import make
 
 
 def left(job):

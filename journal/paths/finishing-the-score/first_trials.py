@@ -7,7 +7,7 @@ from fedeffect.learner.site.sparse.scores import Scored
 from fedeffect.learner.planning.sparse import pipeline as P
 from fedeffect.messages.learner.sparse import request as R
 from fedeffect.messages.protocol import Limits
-from tests.sparse import network
+from tests.learner.sparse import network
 
 last = {}
 

@@ -9,7 +9,7 @@ from fedeffect.local import inprocess as I
 from fedeffect.exact.message import Message
 from fedeffect.messages.learner.sparse.request import Request
 from fedeffect.learner.site.sparse import own_steps as O
-from tests.estimation.pipeline.wards import EXACT
+from tests.worlds.wards import EXACT
 
 exec(os.environ.get("PATCH", ""))
 

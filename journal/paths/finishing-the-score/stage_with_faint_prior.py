@@ -14,7 +14,7 @@ from fedeffect.messages.learner.sparse import request as R
 from fedeffect.messages.protocol import Limits
 from fedeffect.disclosure.sums import protected
 from tests.disclosure.totals import total_of
-from tests.sparse import network
+from tests.learner.sparse import network
 
 G = R.graded_noise
 last = {}

@@ -4,8 +4,8 @@
 import numpy as np
 from scipy.special import expit
 from fedeffect.combining.totals import effect_steps as S
-from tests.estimation.combining.test_effect_steps import *
-from tests.pooled import test_one_estimator as T
+from tests.combining.profiles.test_effect_steps import *
+from tests.scoring import test_one_estimator as T
 
 line = lambda c: 0.2 * c["age"]
 flat = lambda c: 0 * c["age"] + 0.3

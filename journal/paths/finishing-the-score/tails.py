@@ -2,7 +2,7 @@
 import sys, tempfile, numpy as np
 from pathlib import Path
 from concurrent.futures import ProcessPoolExecutor
-from tests.sparse.test_studies import *
+from tests.learner.sparse.test_studies import *
 from fedeffect.messages.learner.sparse import model as M
 
 

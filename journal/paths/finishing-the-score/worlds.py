@@ -9,8 +9,8 @@ from scipy.special import expit
 
 sys.path.insert(0, "journal/paths/fewer-rounds")
 import hardworld
-from tests.sparse.network import World
-from tests.sparse.test_stage import make
+from tests.learner.sparse.network import World
+from tests.learner.sparse.test_stage import make
 from benchmarks.accuracy.outside_worlds.omop import _code_effects
 
 

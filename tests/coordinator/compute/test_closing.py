@@ -14,7 +14,7 @@ from fedeffect.coordinator.state.records import Round
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import LedgerConfig, MissingFile, initialise, open_ledger
 from fedeffect.local import inprocess
-from tests.estimation.networks import synthetic
+from tests.worlds.networks import synthetic
 
 
 @pytest.fixture(scope="module")

@@ -11,7 +11,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.messages.protocol import Limits
-from tests.estimation.pipeline.wards import study, tables, wards
+from tests.worlds.wards import study, tables, wards
 
 FAULTS = {
     "none": ("lab < 135", "lab", lambda lab: lab),

@@ -27,9 +27,9 @@ from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import FollowUp, OnTreatment
 from fedeffect.study.series import parse_series
 from fedeffect.wire import site_api
-from tests.estimation.pipeline import wards
 from tests.site.access.replay import exposure
 from tests.site.harness import Hospital, question, until
+from tests.worlds import wards
 
 ROWS = 1000
 

@@ -19,8 +19,8 @@ from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.more_noise import MoreNoise
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
-from tests.estimation.pipeline import wards
 from tests.site.harness import Hospital, question
+from tests.worlds import wards
 
 
 def run(monkeypatch, noise, draw):

@@ -12,9 +12,9 @@ from fedeffect.planning.planner import first_step
 from fedeffect.site import operator
 from fedeffect.site.catalogue import offer
 from fedeffect.study.memory import MemoryTable
-from tests.estimation.pipeline import wards
 from tests.site.access.test_budget import answered, in_turn, with_columns, with_pregnancy
 from tests.site.harness import Hospital, question
+from tests.worlds import wards
 
 
 def test_the_eleventh_patient_does_not_decide_whether_a_value_is_registered():

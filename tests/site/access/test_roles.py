@@ -7,8 +7,8 @@ from fedeffect.data.sources.source import Source
 from fedeffect.site import operator
 from fedeffect.site.access.policy import ColumnRules, OmopRules, Policy
 from fedeffect.study.parse import parse_study
-from tests.omop import hospitals
-from tests.omop import records as cdm
+from tests.data.omop import hospitals
+from tests.data.omop import records as cdm
 
 RULES = ColumnRules(treatment=("drug",), outcome=("died",), covariate=("*",), follow_up=("*",))
 STUDY = {"treatment": "drug", "outcome": "died", "outcome_type": "survival", "covariates": ["hiv"]}

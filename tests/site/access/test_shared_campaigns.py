@@ -14,11 +14,11 @@ from fedeffect.site.access.policy import Policy
 from fedeffect.site.database import Database
 from fedeffect.site.release.gate import Gate, ProposedSummary
 from fedeffect.site.release.release_log import ReleaseLog
-from tests.estimation.pipeline import wards
-from tests.omop import test_budget as omop
 from tests.site.access.test_budget import CAMPAIGNS, hospital
 from tests.site.harness import open_policy, question
+from tests.site.omop import test_budget as omop
 from tests.site.release.test_sealed_release import COMMITTEE, TASK
+from tests.worlds import wards
 
 
 def answered(studies, analysts):

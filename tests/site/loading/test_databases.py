@@ -8,12 +8,12 @@ from fedeffect.data.omop import postgres
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError
 from fedeffect.site.access.policy import OmopRules, Policy
 from fedeffect.site.loading import changes, loader
-from tests.omop import hospitals
-from tests.omop import records as cdm
-from tests.omop.test_postgres import loaded
+from tests.data.omop import hospitals
+from tests.data.omop import records as cdm
+from tests.data.omop.test_postgres import loaded
+from tests.data.sources.test_postgres import execute, pytestmark, server
 from tests.site.loading.homes import Site
 from tests.site.loading.test_omop_files import cohort
-from tests.site.tables.test_postgres import execute, pytestmark, server
 
 __all__ = ["pytestmark", "server"]
 

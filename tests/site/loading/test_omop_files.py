@@ -24,8 +24,8 @@ from fedeffect.site.troubles import lasting_reason
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from fedeffect.support.checked import Damaged
-from tests.omop import hospitals
-from tests.omop import records as cdm
+from tests.data.omop import hospitals
+from tests.data.omop import records as cdm
 from tests.site.loading.homes import Site
 
 DESIGN = design_of(parse_study(cdm.STUDY))

@@ -19,11 +19,11 @@ from fedeffect.site import operator
 from fedeffect.site.loading import loader
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
-from tests.omop import hospitals
-from tests.omop import records as cdm
+from tests.data.omop import hospitals
+from tests.data.omop import records as cdm
+from tests.data.sources import test_postgres
+from tests.data.sources.test_postgres import execute, server
 from tests.site.loading.homes import Site
-from tests.site.tables import test_postgres
-from tests.site.tables.test_postgres import execute, server
 
 __all__ = ["server"]
 

@@ -1,0 +1,38 @@
+"""Effects for patient profiles whose intervals still miss."""
+
+import numpy as np
+
+from fedeffect.study.memory import MemoryTable
+from tests.combining.profiles.test_modifier_levels import network
+from tests.worlds.wards import covers, known, run
+
+
+def coverage(finished, profiles, effect, site=None):
+    """A profile that gets no answer is not misled, and so counts as covered."""
+    table = MemoryTable.of(profiles)
+    truths = effect({name: table.read(name, 0, table.rows) for name in profiles})
+    found = zip(finished.predict(table, site), truths, strict=True)
+    return float(np.mean([interval is None or covers(interval, truth) for interval, truth in found]))
+
+
+def test_a_sites_profiles_follow_a_bend_that_is_its_own():
+    def bend(columns):
+        return 0.5 * (columns["age"] ** 2 - 1)
+
+    sites = network([6000] * 6, lambda _, n, at: {"at": np.full(n, at)}, lambda c: bend(c) * (c["at"] == 0))
+    finished = run(sites, covariates=["age"], modifiers=["age"], features=None)
+    assert coverage(finished, {"age": np.linspace(-2, 2, 41)}, bend, "site_0") > 0.8
+
+
+@known("W46: no allowance is made for a ripple in four modifiers")
+def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
+    names = ["age", "x", "y", "z"]
+
+    def ripple(columns):
+        return np.prod([np.sin(3 * columns[name]) for name in names], axis=0)
+
+    sites = network([30_000] * 2, lambda r, n, _: {name: r.normal(size=n) for name in names[1:]}, ripple)
+    profiles = dict(zip(names, np.random.default_rng(0).uniform(-1, 1, (4, 200)), strict=True))
+    for seed in range(10):
+        finished = run(sites, covariates=names, modifiers=names, features=None, seed=seed)
+        assert coverage(finished, profiles, ripple) > 0.75
