@@ -5,7 +5,7 @@
 import sys
 import time
 import numpy as np
-from tests.estimation.pipeline.wards import run, ward
+from tests.worlds.wards import run, ward
 
 rows, draws = map(int, sys.argv[1:3])
 errors, began = [], time.process_time()

@@ -14,7 +14,7 @@ from fedeffect.local.inprocess import run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
-from tests.estimation.pipeline.wards import run, ward
+from tests.worlds.wards import run, ward
 
 name, (rows, pages.PAGE_ROWS, draws) = sys.argv[1], map(int, sys.argv[2:])
 for seed in range(draws):
