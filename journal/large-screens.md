@@ -75,6 +75,19 @@ The same run, which charged the dearest costs, had that site sit out a pair from
 
 After these, 39 pairs at that one site were all audited, and 95.7% of 5,230 differences covered. Another analyst's two studies took 21 and 28 s meanwhile.
 
+### All 231 pairs, at one site
+
+This was one run on real nodes, with a site of 160,000 patients and the default policy, on four cores of a machine whose load was over 100. So its 30 minutes say little.
+
+| | |
+|---|---|
+| Published and audited | 203 pairs, with no approval asked |
+| Lost because the site sat out | **28**, from the 126th on. Each had one of the same two small arms. In a network the pair would publish without that site, if its rule allowed |
+| Covering | 97.4% of 26,550 differences, and 98.7% of 11,375 hazard ratios |
+| Another analyst's two studies | 19 and 22 s |
+| The site's core-seconds for a pair | About 6 at first, and 13 near the end, when the budget's check was 45% of its samples |
+| Its memory | 640 MiB at most. From about the 180th pair it held more than the 460 MiB below which it starts a second task |
+
 ## What is left
 
 The node's process is the limit at a large hospital. A third of its time is the budget, and most of that is the search for structural zeros in each outcome of a new cohort.

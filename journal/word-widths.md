@@ -46,6 +46,6 @@ On 34 draws of the noise, faint codes left 0.437 of their confounding before and
 
 ## What stands in the way
 
-**The flat goals are missed.** A study of 1,000 sites still sends about 85 MB, for the 37 that 1,200 studies an hour allow on one link, and keeps about 40 for a goal of 25.
+**The flat goals are missed.** A study of 1,000 sites still sent 88 MB on separate machines, for the 37 that 1,200 studies an hour allow on one link, and kept 40 for a goal of 25.
 Score's 6,000 products take 27 bits each, of which 3 are room for a late site and 6 lie below the noise. With 1,000 sites rounding, those 6 cannot go without more noise, so [only fewer features](score-bytes.md) would reach the goal.
 Learn is curvature and histograms from 36 sites.
