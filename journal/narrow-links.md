@@ -103,3 +103,23 @@ Our first reading was the median age over all streams. An idle stream is sent no
 One loaded run broke two checks with "counts hospital_11 at 0 rows, and it holds 13". The site's log explained it. It had missed Profile, and had then said in eleven fitting rounds that it had too few patients, which counts as 0 rows.
 Only Profile's refusals stood for Score, so it was asked again, was behind the narrow link, and was listed as absent. The count was its own word, and the estimate was right, but the label was wrong, and a strict study would have waited for it.
 That refusal now stands from any round.
+
+## What the new design was tried on
+
+| Trial | Result |
+|---|---|
+| `benchmarks.speed.coordinator.narrow`: real coordinators, toy sites, and a link that narrows in Score | The old code left a site out in 2 of 17 trials, and the new in none of 15. The trial varied as we looked for the race, and some came too late to meet it |
+| The loaded test, two or three at a time on five cores | See below. No poll came late, and no site was absent for the link |
+| A private network for each node, with one-way cuts, packet loss, clock jumps and all coordinators killed: 11 faults, 8 sites | Every check held, and 21 bundles audited |
+| From 0.6.0, coordinators one at a time and then sites, with studies pending | Nothing served between the second coordinator and the third, as the manual says. All four studies published and audited, and the first was unchanged |
+| 1,000 toy sites reconnecting at once | Not measured: neither the old code nor the new finished in 200 s on five crowded cores |
+
+The loaded test also fails whenever a site is rightly or wrongly taken for a straggler, since it allows no absence at all. That happened twice, both with the cores several times overloaded.
+Once a plan's haste was held against a site in Score, which has been mended. Once a site had lagged by 3 s in one round, and was not waited for in Score though it had kept up since.
+
+## A call that gave up as its proxy came back
+
+The proxy's test failed once. The proxy was down for 11 s, and a call's 10 s of patience ran out 1.2 s after it was back. Every client and site was reconnecting, so calls were taking 1 to 2 s, and this one's attempts were under way.
+The dialler counted only an *answer* as work. An attempt that is under way now has half the patience from its own start.
+
+The one pause of over 2 s that we have from the test of renewals was 2.1 s. It began as every member renewed at once, and the recorder's own loop stalled for 4.3 s of that spell. We did not separate the two.

@@ -1,6 +1,7 @@
 """The dialler, against small servers that misbehave in one way each."""
 
 import asyncio
+import math
 import socket
 from contextlib import AsyncExitStack, suppress
 
@@ -13,9 +14,10 @@ from fedeffect.identity.authority import Authority
 from fedeffect.identity.pki import Identity
 from fedeffect.identity.tls import holder_of
 from fedeffect.wire import api, routes
-from fedeffect.wire.dial import Dialler, Unreachable
-from fedeffect.wire.endpoint import Rejected
+from fedeffect.wire.dial import Dialler, Unreachable, _Race
+from fedeffect.wire.endpoint import Failed, Rejected
 from fedeffect.wire.stream import Ask, Pipe, Reply
+from tests.simulation.loop import VirtualLoop, now
 
 
 async def sound(request):
@@ -292,6 +294,36 @@ async def test_a_long_call_outlasts_a_restart_of_each_coordinator_in_turn(dial):
 
     dialler = await dial(restarting(), restarting(), away, patience_s=4)
     assert await dialler.fetch(routes.BUNDLE, study="s") == b"whole"
+
+
+@pytest.mark.parametrize(("back_at", "takes_s", "ends_by"), [(9.0, 4.0, None), (9.0, 99, 16), (99, 0, 11)])
+def test_a_call_does_not_give_up_on_an_attempt_that_has_only_just_begun(back_at, takes_s, ends_by):
+    """In virtual time. As behind a proxy that comes back, every way is refused and then slow."""
+
+    class Way:
+        cuts, beat_s, answered_at = 0, 0.15, -math.inf
+
+        def __init__(self, url):
+            self.url = url
+
+        async def until_silent(self, **_):
+            await asyncio.sleep(0.3)
+
+    async def attempt(way):
+        if now() < back_at:
+            raise Failed("refused")
+        await asyncio.sleep(takes_s)
+
+    async def call():
+        race = _Race(attempt, is_large=False, ping_every_s=0)
+        with suppress(Unreachable):
+            await race.run([*map(Way, "abc")], 10, None)
+        await race.stop()
+        return race.is_won, now()
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        is_won, ended_at = runner.run(call())
+    assert is_won if ends_by is None else not is_won and 10 < ended_at < ends_by
 
 
 async def test_a_site_cannot_pose_as_a_coordinator(dial):

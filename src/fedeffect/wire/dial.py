@@ -89,7 +89,8 @@ class Expired(Unreachable):
 class Dialler:
     """Use as `async with Dialler(home) as dialler`.
 
-    A call gives up once `patience_s` has passed with no coordinator working on it.
+    A call gives up once `patience_s` has passed with no coordinator working on it. An attempt that is then
+    under way has half as long from its own start, since every caller reconnects at once after an outage.
     """
 
     def __init__(self, home: Home, patience_s: float = 10.0) -> None:
@@ -423,8 +424,10 @@ class _Race(Generic[T]):
                     del self._running[finished]
             if len(self._causes) == len(endpoints):
                 # One that keeps failing slowly is not waited for, or such attempts would overlap for ever.
-                working = (each for each in self._running if self._slow_failures[each] < 2)
-                if clock() > max([began, *(each.answered_at for each in working)]) + patience_s:
+                working = [each for each in self._running if self._slow_failures[each] < 2]
+                ends_at = max([began, *(each.answered_at for each in working)]) + patience_s
+                tried_at = max((self._tried_at[each] for each in working), default=-math.inf)
+                if clock() > max(ends_at, min(tried_at, ends_at) + patience_s / 2):
                     details = "; ".join(f"{url}: {cause}" for url, cause in sorted(self._causes.items()))
                     raise Unreachable(f"no majority of coordinators answers ({details})")
                 await asyncio.sleep(rest_s * random.uniform(0.5, 1.5))
