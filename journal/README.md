@@ -17,6 +17,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [existing-tools](existing-tools.md) | Could an existing project be patched to serve 60M rows? |
 | [summary-federation](summary-federation.md) | Why do sites send fixed-size summaries? |
 | [layout](layout.md) | How does the code show, and keep, the line between what reads patients' rows and what does not? |
+| [test-suite](test-suite.md) | What makes the suite long, and which tests are in the quick tier? |
 | [exact-arithmetic](exact-arithmetic.md) | How does an estimate come out the same, bit for bit, on any machine? |
 | [native-kernels](native-kernels.md) | Which loops are worth compiling, and how do they keep the same bits? |
 | [speed](speed.md) | Where did the time go, and what moved it? |

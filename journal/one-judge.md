@@ -31,6 +31,7 @@ Live Python was 4,975 kB. These searches found about 1 kB.
 | [The same with mypy's types](paths/dead_members.py), so that a common name hides nothing, and defaults that no caller overrides | 176 candidates, and five more small deletions |
 | Runs of six like lines | 53 pairs, nearly all lists of fields or parameters |
 | Functions with many of the same token sequences | Four copies of a lock on a folder, now `support/disk.py: locked` |
+| [A probe in every block](paths/unreached_blocks.py), through one run of the whole suite | 730 of 16,987 blocks never ran. Nearly all are errors or rare cases. The rest were features with no test, such as `series.cancel`, `dictionary show` and `site policy --resume`, and not dead code |
 | Compiled kernels that nothing calls | None |
 | Branches for earlier releases | Nearly all read stored data, which must still open |
 | [Switching off each optional stage of the learner](optional-stages.md) | Each is needed by some world |

@@ -92,3 +92,14 @@ def test_outcomes_that_share_a_name_are_labelled_by_their_definitions(network, t
     measures = {each["name"]: each["measure"] for each in network.json("submit", file, "--wait")["members"]}
     assert measures["main"] == measures["older"] == f"Risk difference in y (y is {outcome} = 1)"
     assert measures["turned"] == f"Risk difference in y (y is {outcome} = 0)"
+
+
+def test_a_series_is_closed_or_cancelled_as_a_whole(network):
+    series = STUDY | {"variants": {"older": VARIANTS["older"]}}
+    with Client(network.home) as client:
+        closed = client.series.close(client.series.run(series, progress=False))
+        assert [closed[name].status.closed for name in closed] == [True, True]
+        network.kill("north")
+        cancelled = client.series.cancel(client.series.submit(series | {"seed": 2}))
+        assert [cancelled[name].state for name in cancelled] == ["cancelled", "cancelled"]
+        assert client.series.cancel(closed).state == "published"
