@@ -77,7 +77,7 @@ So half of what a loop can do goes on costs by the second. At that load a pass i
 `benchmarks.promises local --hosts` struck three coordinators 16 times in 190 s, with eight real sites: power cuts, stalls and full disks, at one coordinator and at all three.
 No check failed, over 9,418 calls and 28 audited bundles. The longest call was 1.9 s with one coordinator struck. With all struck, calls waited out the fault, and all served within 3.2 s of its end.
 
-Five coordinators then had 23 faults, with killed and hung workers, one-way cuts and jumping clocks as well. Nothing was lost or wrong, but nine submissions gave up while reads were served.
+Five coordinators then had 21 faults, with killed and hung workers, one-way cuts and jumping clocks as well. Nothing was lost or wrong, but nine submissions gave up while reads were served.
 
 | Calls | Cause | Change |
 |--:|---|---|
