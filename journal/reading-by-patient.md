@@ -106,3 +106,17 @@ Storing a code and its day in one cell would save about 0.35, and nothing else i
 
 `fedeffect run` spent 1.7 to 2.5 s importing before any site began to load. It now forks first, and the largest OMOP sites load and survey in that time, into a folder that each site takes over.
 In three pairs, the README's study on four cores reached its queue in 3.3, 4.2 and 4.1 s, for 4.1, 4.9 and 4.9. The imports are spread over 1,370 modules, of which a site needs four fifths, so no reordering would save over a tenth of them.
+
+## The outside cases
+
+All 21 of `open-records` passed on seeds 1 to 3, and so did their controls. The other folders ran on seed 1, without controls.
+
+| Folder | As written | The rest |
+|---|---|---|
+| `tables` | 25 of 28 | Two change their source with no `site refresh`, and two cannot set up their database under pandas 3. One is in both pairs. All three passed in a copy with [those edits](refresh.md) |
+| `reading` | 32 of 37 | All five passed in a copy with `site refresh` |
+| `stops` | 24 of 25 | In `series_freezes_coordinators` a read took 5.7 s, for a limit of 5, while four cases shared four cores at a load of 110. Alone its slowest took 0.8 s, and 0.9 before this work. It reads no OMOP table |
+
+R23 stays open. A next quarter that repeats most rows has the bytes of a second export, and a corrected backup those of a missing part, so only the hospital can say which it is.
+
+This work added 23 kB of Python, and deleted no check. The store had made none needless that we could find.
