@@ -109,7 +109,8 @@ That refusal now stands from any round.
 | Trial | Result |
 |---|---|
 | `benchmarks.speed.coordinator.narrow`: real coordinators, toy sites, and a link that narrows in Score | The old code left a site out in 2 of 17 trials, and the new in none of 15. The trial varied as we looked for the race, and some came too late to meet it |
-| The loaded test, two or three at a time on five cores | See below. No poll came late, and no site was absent for the link |
+| The loaded test, two or three at a time on five cores | 29 of 31 passed, over six versions. No poll came late, and no site was absent for the link |
+| The simulator's `narrow-links` | 50 seeds of the final rules passed, and 120 of the first. A seed takes about 5 core-seconds |
 | A private network for each node, with one-way cuts, packet loss, clock jumps and all coordinators killed: 11 faults, 8 sites | Every check held, and 21 bundles audited |
 | From 0.6.0, coordinators one at a time and then sites, with studies pending | Nothing served between the second coordinator and the third, as the manual says. All four studies published and audited, and the first was unchanged |
 | 1,000 toy sites reconnecting at once | Not measured: neither the old code nor the new finished in 200 s on five crowded cores |
