@@ -256,3 +256,13 @@ def test_haste_keeps_no_site_out_of_score_or_of_another_study(simulated):
         assert not machine.run.coordinator.components.presence.is_slow("x", now())
         assert (await net.analyst.until(study)).missed_planning == ("away", "x")
         assert absent(await net.analyst.result(study, 1)) == ["away"]
+
+
+@pytest.mark.parametrize("has_caught_up", [False, True])
+def test_a_straggler_that_answers_the_last_round_in_time_is_waited_for_in_score(has_caught_up):
+    stragglers = after_rounds(3, 0.25, 4)
+    assert not is_awaited(stragglers, Workload({"s/1": 0.5}), 0, can_spare=True)
+    if has_caught_up:
+        stragglers.pace.summarised("x", 0.5, 0)
+    stragglers.next_round(pace_after_peers("s/2", 1, 0))
+    assert is_awaited(stragglers, Workload({"s/2": 1.5}), 0, can_spare=True) == has_caught_up

@@ -2,7 +2,7 @@
 
 Sites are compared by the seconds that each says it has computed, so a jammed link or a busy coordinator is
 never held against one. What a site costs adds up over a study's rounds, and once the study has left it
-behind, no later round waits for it.
+behind, no later round waits for it, unless it has caught up by Score.
 
 These are heuristics, and no promise rests on them. journal/answers-on-time.md has the constants.
 """
@@ -65,6 +65,7 @@ class RoundPace:
         """`rows` has every site that the round asks."""
         self.task, self.opened_at, self.moved_at = task, now, now
         self.seconds: dict[str, float] = {}
+        self.heard: set[str] = set()
         self.elsewhere_s: dict[str, float] = {}
         """How long the round has stood still while each silent site computed another study's task."""
         self.queued_s: dict[str, float] = {}
@@ -77,6 +78,7 @@ class RoundPace:
 
     def summarised(self, site: str, computed_s: float, now: float) -> None:
         self.seconds[site] = computed_s
+        self.heard.add(site)
         self.elsewhere_s.pop(site, None)
         insort(self._answered, (computed_s, self._rows[site]))
         self.moved_at = now
@@ -164,9 +166,12 @@ class Stragglers:
             self._ailing_s[site] += self.pace.ailing_s(site)
         for site in filter(self.pace.overrun_s, self.pace.seconds):
             self._overrun_s[site] += self.pace.overrun_s(site)
-        self.pace = pace
         if pace.step == "score":
-            self.left_behind -= self.hurried
+            for site in self.left_behind & self.pace.heard:  # it has caught up
+                self._lag_s.pop(site, None)
+                self._ailing_s.pop(site, None)
+            self.left_behind -= self.hurried | self.pace.heard
+        self.pace = pace
 
     def has_kept_up(self, site: str) -> bool:
         return not (site in self.left_behind or site in self._lag_s or self.pace.lag_s(site))
