@@ -282,3 +282,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [one-estimator](one-estimator.md) | Every outcome has shared models and the doubly robust score |
 | [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md) | Every check that was weakened or replaced since 0.6.0, with a reviewer's verdict |
 | [outside-cases-of-0.7.0](outside-cases-of-0.7.0.md) | Which outside cases fail after the first fixes, and why? |
+| [a-slow-sites-work](a-slow-sites-work.md) | What did the real hours wait for, why did the budget's check grow, and are its sit-outs real? |
