@@ -64,7 +64,7 @@ The second row's seeds, 20 to 31, are kind. Seeds 0 to 11 gave 179 s before, and
 
 ### What failed
 
-- **Haste at 1 s dropped a healthy site.** On overloaded cores it was hurried out of one round, and then missed Score, since being left behind lasted for the study and marked it slow for others. Haste now needs 2 s, in rounds of over 1 s, and says nothing of Score. That gave back most of what it had gained in planning. A straggler that has caught up is judged afresh too.
+- **Haste at 1 s dropped a healthy site.** On overloaded cores it was hurried out of one round, and then missed Score, since being left behind lasted for the study and marked it slow for others. Haste now needs 2 s, in rounds of over 1 s, and says nothing of Score. That gave back most of what it had gained in planning. A healthy site was then lost for one lag of 3 s in round 7, so any site that answers the round before Score now begins Score with no charge. The figures above are from before that.
 - **Spare Score** could keep a site out of a version that was still waiting for it, and pausing by need made it needless. It went.
 - **1.25 times the line, for 1.5,** opened Score 3 s sooner, by leaving healthy sites out. Timing sites by the clock did the same.
 - I did not merge the three measures of a straggler. The two patient ones keep digests the same on a busy machine, and only real processes under load can show that another would.

@@ -262,7 +262,19 @@ def test_haste_keeps_no_site_out_of_score_or_of_another_study(simulated):
 def test_a_straggler_that_answers_the_last_round_in_time_is_waited_for_in_score(has_caught_up):
     stragglers = after_rounds(3, 0.25, 4)
     assert not is_awaited(stragglers, Workload({"s/1": 0.5}), 0, can_spare=True)
+    stragglers.pace.step = "census"
     if has_caught_up:
         stragglers.pace.summarised("x", 0.5, 0)
     stragglers.next_round(pace_after_peers("s/2", 1, 0))
     assert is_awaited(stragglers, Workload({"s/2": 1.5}), 0, can_spare=True) == has_caught_up
+
+
+def test_only_score_itself_counts_against_a_site_that_answered_the_round_before():
+    stragglers, presence = after_rounds(1, 0.25, 3), Presence(lambda: 1000, 0)
+    stragglers.pace.step = "census"
+    stragglers.pace.summarised("x", 0.5, 0)
+    stragglers.next_round(pace_after_peers("s/2", 0.25, 0))
+    presence.found_slow("x", 0)
+    for at, (computed_s, awaited) in enumerate([(3, {"x"}), (3.5, set())]):
+        presence.merge({"x": (0.0, Workload({"s/2": computed_s}))}, at)
+        assert stragglers.awaited(["x"], lambda _: True, presence, at) == awaited

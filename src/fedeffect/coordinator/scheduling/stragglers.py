@@ -154,6 +154,8 @@ class Stragglers:
         Score, or of another study."""
         self.holding: set[str] = set()
         """Those that held a round for approval and have not answered since. Each round asks them anew."""
+        self._afresh: set[str] = set()
+        """In Score, those that answered the round before. Nothing earlier counts against them."""
         self._born = born
         self._half_wait_s = wait_s / 2
         self._lag_s: dict[str, float] = defaultdict(float)
@@ -166,11 +168,12 @@ class Stragglers:
             self._ailing_s[site] += self.pace.ailing_s(site)
         for site in filter(self.pace.overrun_s, self.pace.seconds):
             self._overrun_s[site] += self.pace.overrun_s(site)
-        if pace.step == "score":
-            for site in self.left_behind & self.pace.heard:  # it has caught up
+        if pace.step == "score" != self.pace.step:
+            self._afresh = self.pace.heard
+            for site in self._afresh:
                 self._lag_s.pop(site, None)
                 self._ailing_s.pop(site, None)
-            self.left_behind -= self.hurried | self.pace.heard
+            self.left_behind -= self.hurried | self._afresh
         self.pace = pace
 
     def has_kept_up(self, site: str) -> bool:
@@ -204,7 +207,7 @@ class Stragglers:
         )
         lagging, ailing = set(), set()
         for site in working:
-            used_s = AILING_S if presence.is_slow(site, now) else 0.0
+            used_s = AILING_S if presence.is_slow(site, now) and site not in self._afresh else 0.0
             if used_s + self._lag_s.get(site, 0.0) + self.pace.lag_s(site) >= patience_s:
                 lagging.add(site)
             ailing_s = self._ailing_s.get(site, 0.0) + self.pace.ailing_s(site, is_known_slow=bool(used_s))
