@@ -139,6 +139,9 @@ These are 40 draws from seed 2000, which no trial used, or 12 in the last two ro
 On 12 draws each of the benchmark's worlds `4`, `outside-small` and `outside`, widths grew by 4.5, 1.6 and 1.4%. **The aim of 1.15 times the pooled width is still missed in small studies.**
 Those studies took 15 to 20% more processor time, in single runs on a busy machine. The dense learner has two more covariates.
 
+**The benchmark's medians hid a regression.** The README's study of 17,800 patients became a quarter wider in 7 of 8 draws of the noise. Its score is now overfitted a little more, and that tripped the room for heavy weights, which is all or nothing.
+The Census now counts the odds with their overfitting taken out, as overlap already did. Seven draws then had widths of 26 to 28 per 1,000, against 26 to 30 before any of this. The tables above are from before that change.
+
 The correction for overfitting in small studies, by which `trim` judges, went from 0.27 to 0.45. That gave 86 patients in the tails for a true 92, 7 for 10 and 12 for 21, on eight draws each.
 The outside script `omop_trim_removes_too_few` now finds 1.13, 0.90 and 1.56 times the true count on seeds 1 to 3, and so **fails on the third,** which the old constant was tuned to pass.
 

@@ -15,7 +15,7 @@ def test_the_sparse_stages_counts_have_their_noise_under_a_lax_policy(tmp_path):
     limits = Limits(secret="s", mu=30)
     sources = network.sources_of(make(0, sizes=(500,))[0], tmp_path)
     layout = next(network.states(sources, limits)).request.layout
-    total = total_of(layout, {"a": layout.pack([5000, 5000], {"cells": 0})}, limits)
+    total = total_of(layout, {"a": layout.pack([5000, 5000], {"cells": 0, "weight": 0})}, limits)
     assert np.var(total.sums["cells"]) > 0.8 * total.variances["cells"][0]
 
 

@@ -94,7 +94,7 @@ def test_fifteen_far_costs_mostly_count_in_full():
 
 
 @pytest.mark.parametrize(
-    ("tail", "least_held"), [((20, 3, 8), 0.75), ((25, 0, 0, 9), 0.75), ((30, 15, 8), 0.85), ((30,), 0.99)]
+    ("tail", "least_held"), [((20, 3, 8), 0.65), ((25, 0, 0, 9), 0.7), ((30, 15, 8), 0.85), ((30,), 0.99)]
 )
 def test_a_tail_is_held_across_a_gap_and_seldom_further(tail, least_held):
     counts = np.pad(tail, (0, 8 - len(tail))) + np.random.default_rng(0).normal(0, 2.5, (2000, 8))
@@ -102,8 +102,9 @@ def test_a_tail_is_held_across_a_gap_and_seldom_further(tail, least_held):
     assert np.mean(held >= len(tail)) > least_held and np.mean(held > len(tail)) < 0.05
 
 
-def test_noise_in_an_empty_bin_does_not_make_a_few_patients_a_tail():
-    assert _bins_to_hold(np.array([10.6, 4.2, 6.6, 0, 0, 0, 0, 0]), 2.5**2) == 0
+@pytest.mark.parametrize("counts", [(10.6, 4.2, 6.6), (15.9, 3.5, 7.9)])
+def test_noise_in_an_empty_bin_does_not_make_a_few_patients_a_tail(counts):
+    assert _bins_to_hold(np.pad(counts, (0, 5)), 2.5**2) == 0
 
 
 def test_a_rare_small_divisor_counts_in_full_where_its_terms_could_cancel():

@@ -56,16 +56,17 @@ def _widened(outcome: Outcome, counts: Floats, variance: float, possible: Bounds
 
 
 def _bins_to_hold(counts: Floats, variance: float) -> int:
-    """Up to the furthest bin that likely has patients, if the likely bins up to there surely have many.
+    """Up to the furthest bin that likely has patients, if the bins up to there surely have many.
 
-    Each empty bin before it calls for more evidence, since a false alarm there costs twice the width again.
+    One beyond a gap may be noise, so the tail must be sure without it. Each empty bin before it calls for
+    more evidence, since a false alarm there costs twice the width again.
     Intervals allow for a few who are cut near the bound, but not for far ones, so those need only be sure.
     """
     deviation, least = math.sqrt(variance), least_sure(_NEIGHBOURS * variance, _SURE)
     sure = np.maximum(_SURE_ALONE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
     likely = np.flatnonzero(counts > _LIKELY * deviation)
-    gaps, tails = np.diff(likely, prepend=-1) - 1, np.add.accumulate(counts[likely])
-    for last, gap, tail in zip(likely[::-1].tolist(), gaps[::-1], tails[::-1], strict=True):
+    for last, gap in zip(likely[::-1].tolist(), np.diff(likely, prepend=-1)[::-1] - 1, strict=True):
+        tail = total(counts[: last + (not gap)])
         far = np.add.accumulate(counts[_NEAR : last + 1][::-1][:_NEIGHBOURS])
         ends_a_tail = tail >= least and counts[last] > (_LIKELY + _EACH_GAP * gap) * deviation
         if ends_a_tail or (far >= sure[: len(far)]).any():

@@ -16,13 +16,13 @@ from fedeffect.study.conditions import Mask
 
 
 def odds_counts(cohort: Cohort, shared: SharedModels, models: SiteFit, arms: Sequence[int]) -> Floats:
-    """`arms` are the site's rows in each."""
+    """`arms` are the site's rows in each. A weight that is heavy only by overfitting earns no room."""
     usual = shared.treated_share / (1 - shared.treated_share)
     usual_here = (arms[1] + 1) / (arms[0] + 1)
 
     def of_block(start: int, stop: int, fitted: Fitted) -> Named:
         block = cohort.block(start, stop, ())
-        odds = fitted.propensity / np.maximum(1 - fitted.propensity, 1e-12)
+        odds = fitted.described / np.maximum(1 - fitted.described, 1e-12)
         counted = block.first & is_kept(shared.problem.trim, fitted.described)
         within = _histograms(odds / usual_here, [counted])
         return {"odds": np.append(within, _histograms(odds / usual, [counted, *(block.subgroups & counted)]))}
