@@ -12,7 +12,7 @@ There are two questions, and the old rules asked them as one. Is there a tail? O
 How far does it go? To the furthest likely bin, which needs 0.4 more deviations of its noise for each empty bin before it.
 
 That first form failed a test that no draw in 100 doubles a curve's width: counts of 15.9, 3.5 and 7.9 made one three times as wide. So a bin beyond a gap now extends only a tail that is sure without it.
-That holds the tail of 20, 3 and 8 in 69% of studies, where the first form held about 80%, and its coverage was 87% with a width of 0.38. The column "Now" below is of the first form.
+That holds the tail of 20, 3 and 8 in 69% of studies, where the first form held about 80%, and its coverage was 87% with a width of 0.38. That of 20, 0, 0 and 6 was 40%. The column "Now" below is of the first form.
 
 ## Trials
 
