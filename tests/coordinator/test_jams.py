@@ -266,3 +266,20 @@ def test_a_large_network_finds_a_dead_site_as_quickly_as_a_small_one(simulated, 
         await net.analyst.until(study)
         assert now() - began < presence.RETURN_S + 4
         assert len((await net.analyst.result(study))["summaries"]) == 7
+
+
+def test_a_narrow_link_is_still_known_while_a_coordinator_is_silent(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(30))
+        for site, name in zip(net.sites.values(), cycle(net.world.machines)):
+            stay_with(site, name)
+        await asyncio.sleep(3)
+        net.world.network.bytes_a_second = {("a", True): 100}
+        await asyncio.sleep(20)
+        monitor = net.world.machines["b"].run.coordinator.gossip.health_monitor
+        for silent in "ac":
+            net.world.network.cut |= (cut := {(silent, "b"), ("b", silent)})
+            await asyncio.sleep(10)
+            assert silent in monitor.sick() and monitor.narrowest() == "a" and monitor.is_jammed("a")
+            net.world.network.cut -= cut

@@ -120,8 +120,7 @@ def small_batches(monkeypatch):
     monkeypatch.setattr(ancestors, "_BATCH_RECORDS", 7)
     monkeypatch.setattr(ancestors, "_RECORD_BYTES", 1 << 22)  # so that records go to disk, as at a large site
     monkeypatch.setattr(ancestors, "_RUN_ROWS", 16)
-    monkeypatch.setattr(sorting, "RUN_ROWS", 300)  # so that a census takes a few people at a time
-    monkeypatch.setattr(tables, "_MOST_PAGES", 1)
+    monkeypatch.setattr(tables, "_MOST_PAGES", 1)  # so that a census takes a few people at a time
     monkeypatch.setattr(sorting, "RUN_ROWS", 128)
     monkeypatch.setattr(records, "_BATCH_ROWS", 7)
     monkeypatch.setattr(stored, "_WHOLE_ENTRIES", 4)

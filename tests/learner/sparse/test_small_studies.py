@@ -55,7 +55,7 @@ def test_trimming_a_small_cohort_removes_about_as_many_as_are_truly_out_of_range
     assert trimmed == pytest.approx(truly, rel=0.4)
 
 
-@pytest.mark.parametrize(("rows", "most"), [(1500, 7), (4000, 8), (7000, 7)])
-def test_a_study_takes_few_rounds(tmp_path, rows, most):
+@pytest.mark.parametrize(("rows", "rounds"), [(1500, 7), (4000, 8), (7000, 7)])
+def test_a_study_takes_few_rounds(tmp_path, rows, rounds):
     *states, _ = network.states(network.sources_of(make(0, sizes=(rows,))[0], tmp_path), Limits())
-    assert len(states) <= most
+    assert len(states) == rounds
