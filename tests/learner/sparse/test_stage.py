@@ -22,6 +22,7 @@ from fedeffect.messages.score.plan import CLIP_FACTOR
 from tests.disclosure.totals import total_of
 from tests.learner.sparse import network
 from tests.learner.sparse.network import WINDOWS, World, sources_of
+from tests.worlds.wards import known
 
 CONCEPTS, RARE = 400, 100
 """Each of the last concepts is had by ten patients."""
@@ -207,7 +208,7 @@ def test_nonsense_in_the_steps_still_ends_in_a_model_that_can_be_sent(tmp_path, 
     assert np.isfinite([*model.centres, *model.scales, model.penalty]).all() and (model.scales > 0).all()
 
 
-def left_of_confounding(worlds, folder):
+def left_of_confounding(worlds, folder, scores_of=scores_of):
     """Over what there was, by least squares. Each world comes with its true score."""
     before = after = 0.0
     for seed, (world, truth) in enumerate(worlds):
@@ -223,6 +224,15 @@ def test_a_small_cohorts_score_leaves_under_a_third_of_what_faint_codes_confound
     """Double selection on the pooled rows leaves 35%. One draw leaves from none to 70%."""
     worlds = (make(seed, sizes=(600, 400), strength=0.3, ageing=0.0) for seed in range(192))
     assert left_of_confounding(worlds, tmp_path) < 1 / 3
+
+
+@known("W84: it leaves 49%")
+def test_the_score_that_matching_reads_balances_most_of_what_faint_codes_confound(tmp_path):
+    def shared(model, sources):
+        return np.hstack([Scored.of(model, source).scores for source in sources.values()])
+
+    worlds = (make(seed, sizes=(600, 400), strength=0.3, ageing=0.0) for seed in range(48))
+    assert left_of_confounding(worlds, tmp_path, shared) < 0.44
 
 
 def test_a_few_strong_codes_among_thousands_are_not_overcorrected(tmp_path):
