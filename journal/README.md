@@ -176,6 +176,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
 | [check-of-streams-and-designs](check-of-streams-and-designs.md) | What did an outside check of streams, the store and the new designs find? |
+| [check-of-lanes-and-packed-sums](check-of-lanes-and-packed-sums.md) | Did the promises hold with lanes, packed sums and parallel tasks at a site? |
 | [changed-tests](changed-tests.md) | Which tests were weakened between releases? |
 | [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
 | [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |

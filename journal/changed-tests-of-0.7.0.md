@@ -199,3 +199,46 @@ These failed when [a further fit](fewer-rounds.md#the-end-of-the-dense-fit) redr
 | `test_intervals_widen_at_a_jump_and_so_cover_beside_it` | 12, 3 and 5 of 12 | The same limits, with **the ratio taken without the probes' variance**, which is the same for every profile. Coverage must hold both with it and without |
 
 The last ratio did fall after 0.6.0, now that steps are fitted. Beside the jump the error went from 0.33 to 0.26, and in a draw with the probes the width from 1.40 to 1.14. Far from it the width was 1.01 and 0.96.
+
+## A second review: the changes since `a756f3eee`
+
+Another reviewer, who also wrote none of the changes, read the diff as far as `48f6efead`. The tests' folders moved meanwhile, so each top-level statement was also compared by name, whatever its file. The move lost no test.
+
+### Weaker
+
+| Check | What changed | State |
+|---|---|---|
+| `test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound` | `scores_of` now includes each site's own steps, and the successor asks for under a third. But matching and strata read the shared score alone, which no test then held. Ran: on the old 48 draws it leaves 49%, against the limit of 44% | **The product is worse there.** The old check is back, as an expected failure of W84 |
+| `test_a_large_network_finds_a_dead_site_as_quickly_as_a_small_one` | Its site is now cut off, where it had only stopped polling. The limit is the same | The old case has its own test, but **allows 17 s for about 4**. That is the design: a stream that is acknowledged counts as life |
+| `test_a_study_takes_few_rounds` | Exact counts became upper limits. The count of refits went with its code | Restored. Ran: they are still 7, 8 and 7 |
+| `test_a_narrow_link_is_still_known_while_a_coordinator_is_silent` | It went with `LinkGauge`, and had no successor | Restored in `test_jams.py`, on simulated links. Ran |
+| The rest of `test_link_gauge.py` | Its unit tests went with their code, for the scenario `narrow-links` and tests in `test_jams.py` | As strict in what a study sees. The suite runs five chosen seeds, and not the mutant `link-not-excused`. Ran: 40 other seeds pass, and the mutant is caught, at the suite's seed 18 among others |
+| `test_a_site_of_many_pages_fits_on_all_of_them` | It failed at 0.976 for 0.99 once the gradients had more noise. It now has none, and asks for 0.995 | Stricter about pages. It no longer bounds how far noise moves a score |
+| `test_a_tail_is_held_across_a_gap_and_seldom_further` | Two limits fell from 0.75 to 0.65 and 0.7, when the rule was made stricter so that an older test would pass unchanged | Lowered after the fact, but the test is new, and the rule before it held 27% and 19% |
+| `test_the_hazard_ratio_does_not_depend_on_who_is_lost` | It is new. It missed with noise (0.0835 for 0.082), and now runs without | It shows that the bias is gone, and nothing about a default study's noise |
+
+### As strict
+
+| Check | Verdict |
+|---|---|
+| `clients_fail_over` | It excuses only a write, and only while every disk is full and for 2 s after. That fault is new, so no earlier record is judged otherwise. A doctored record pins both edges |
+| `test_a_study_keeps_the_edition_that_it_began_with` | The old form raced a restart against 3 s. It now kills the site that the rule must wait for, with the same assertions |
+| Toy sites tell of a closed task that they still compute | Real sites do. No assertion changed |
+| Narrow links in `test_jams.py`, `test_streams.py` and `test_dial.py` | The same three cases and the same memory, on links with bandwidth. A jam is now tested in both directions, and there are two more bad frames |
+| The hurried round's allowance; `test_a_few_rows_of_a_page_hold_no_room_for_the_rest`; the small pages of `test_store.py` and `test_against_plain.py` | The same, or stricter. One setting in the last was overwritten two lines later, and is gone |
+| Hypothesis is seeded, with no deadline | The same strategies and counts. It no longer tries new examples in each run |
+| Two expected failures, of H8 and K6 | They now pass, with their bodies unchanged |
+| `rounds.json` | It follows the new bytes |
+
+### Benchmarks
+
+| Benchmark | Verdict |
+|---|---|
+| `speed.omop.virtual` | **The workload moved, and its author's list omits that.** Costs, steps (OMOP 25 to 20, flat 14 to 11), panels, links and machines' speeds are all new, and compiling is taken at 0.12 of its logged cost. The measure is the same, but its floor follows the costs. Do not set its figures beside older ones |
+| `speed.crowd` | "Published" counts first versions inside the phase, and the phase with faults is apart. Its light sites now name their node, and vouch after a restart |
+| `accuracy.designs.grace` | The truth and the old worlds' draws are unchanged. **The reference moved:** its Cox model now weights for loss to follow-up, so ratios to it differ from older ones |
+
+### Could a new test fail by chance?
+
+The new and changed tests that use processes, sockets or a browser wait on conditions. Two in `test_dial.py` use real timers: one counts hedged calls, expecting 16 and allowing 13 to 21, and one sleeps inside a wait of 200 s.
+Eight of them, with those two, passed 12 runs of 12 on three loaded cores.
