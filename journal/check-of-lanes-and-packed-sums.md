@@ -20,7 +20,7 @@ The other runs used the separate recorder and checker of that check, with each c
 
 | Run | Commit | Network | Load | Calls | Faults | Studies | Versions (audited) | Repeats compared | Verdict |
 |---|---|---|---|---|---|---|---|---|---|
-| 1 | `d52b505d0` | `benchmarks.promises`, seed 71: 3 coordinators, 8 sites, with changes of coordinators | 405 s | 12,230 | 9, and more at sites | 120 | 21 (21) | 4 | All 39 pass |
+| 1 | `d52b505d0` | `benchmarks.promises`, seed 71: 3 coordinators, 8 sites, with changes of coordinators | 405 s | 12,230 | 10, and more at sites | 120 | 21 (21) | 4 | All 39 pass |
 | 2 | `d52b505d0` | 3, and 5 OMOP sites; 4 matched and 3 grace studies; 6 refreshes | 200 s | 1,709 | 24 | 22 | 22 (10) | 2 | 1 flag |
 | 3 | `d52b505d0` | 3, and 7 flat sites, sealed | 170 s | 1,809 | 20 | 38 | 39 (10) | 2 | 4 flags |
 | 4 | `48f6efead` | `benchmarks.promises --hosts`, seed 72: 5, with power cuts, lost packets, and every disk slow or full | 197 s | 9,620 | 13, and more at sites | 67 | 34 (34) | 6 | All 39 pass |
@@ -40,7 +40,7 @@ The rules were left alone. Each of the 12 studies has a `plan discarded` in a co
 - Run 5 discarded 8 plans in 25 studies, 6 of them for `size` alone. Its rules let a study publish while most patients' sites were away.
 - In run 3, two studies logged `summary cannot be used`, just after a coordinator's restart and a cut. The sites sent again, and both first versions have every site.
 - Python's resource tracker prints tracebacks into a node's log if it is killed with the node's children. The nodes carried on.
-- Run 4's probe waited up to 2.8 s during a minority's fault, and 3.3 s at a return, on four shared cores. [The goal](../docs/promises.md) is 0.5 s or 2 s.
+- Run 4's probe waited up to 2.9 s during a minority's fault, and 3.3 s at a return, on four shared cores. [The goal](../docs/promises.md) is 0.5 s or 2 s.
 
 ## Not tried
 
