@@ -26,6 +26,7 @@ The other runs used the separate recorder and checker of that check, with each c
 | 4 | `48f6efead` | `benchmarks.promises --hosts`, seed 72: 5, with power cuts, lost packets, and every disk slow or full | 197 s | 9,620 | 13, and more at sites | 67 | 34 (34) | 6 | All 39 pass |
 | 5 | `48f6efead` | 5, and 5 OMOP sites; 4 matched and 5 grace studies; 2 screens; 3 refreshes | 200 s | 1,589 | 22 | 25 | 28 (10) | 4 | 7 flags |
 | 6 | `48f6efead` | 3, and 7 flat sites, two unsealed; 3 refreshes; children killed twice | 130 s | 1,261 | 21 | 36 | 40 (10) | 0 | No flag |
+| 7 | `48f6efead` | `benchmarks.promises --scenario layers --scale 30 --repeats`, seed 73: 3, and 12 large sites | 108 s | 11,034 | 8, and more at sites | 49 | 25 (25) | 12 | All 39 pass |
 
 In runs 3 and 6, 75 of 76 distinct intervals held the truth. They share their patients, so that is no measure of coverage. The OMOP estimates were not compared with a truth.
 
@@ -39,6 +40,7 @@ The rules were left alone. Each of the 12 studies has a `plan discarded` in a co
 
 - Run 5 discarded 8 plans in 25 studies, 6 of them for `size` alone. Its rules let a study publish while most patients' sites were away.
 - In run 3, two studies logged `summary cannot be used`, just after a coordinator's restart and a cut. The sites sent again, and both first versions have every site.
+- Children were lost in mid-task only in run 6, twice. No site logged such a loss in run 7, whose backlog took 12 minutes to clear.
 - Python's resource tracker prints tracebacks into a node's log if it is killed with the node's children. The nodes carried on.
 - Run 4's probe waited up to 2.9 s during a minority's fault, and 3.3 s at a return, on four shared cores. [The goal](../docs/promises.md) is 0.5 s or 2 s.
 
