@@ -242,3 +242,6 @@ Another reviewer, who also wrote none of the changes, read the diff as far as `4
 
 The new and changed tests that use processes, sockets or a browser wait on conditions. Two in `test_dial.py` use real timers: one counts hedged calls, expecting 16 and allowing 13 to 21, and one sleeps inside a wait of 200 s.
 Eight of them, with those two, passed 12 runs of 12 on three loaded cores. Eight more, which start a network, a browser or a command, passed 4 runs of 4.
+Eight of them, with those two, passed 12 runs of 12 on three loaded cores.
+
+After that review, `despite_refresh` in `test_acting.py` came to repeat a reload on a third message of the browser's, "Not attached to an active page". A full run had failed on it, when the page refreshed itself during the reload. No assertion changed.

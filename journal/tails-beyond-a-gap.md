@@ -14,6 +14,9 @@ How far does it go? To the furthest likely bin, which needs 0.4 more deviations 
 That first form failed a test that no draw in 100 doubles a curve's width: counts of 15.9, 3.5 and 7.9 made one three times as wide. So a bin beyond a gap now extends only a tail that is sure without it.
 That holds the tail of 20, 3 and 8 in 69% of studies, where the first form held about 80%, and its coverage was 87% with a width of 0.38. That of 20, 0, 0 and 6 was 40%. The column "Now" below is of the first form.
 
+That second form failed two tests of privacy's noise, in one of which a standard error was 30 times its usual size. It added up every bin before the furthest, and held the sum against the noise of three.
+The limit now has the noise of as many bins as were added. That changes nothing for a tail of up to three bins. We did not run the trials below again.
+
 ## Trials
 
 `paths/finishing-the-score/gap_in_bounds.py` runs 60 whole studies of 4,000 patients at 20 sites. The treatment lowers the mean by 0.3 deviations, and gives a few patients very high values.

@@ -45,7 +45,7 @@ def despite_refresh(navigate):
         try:
             return navigate()
         except Error as error:
-            if not re.search("ERR_ABORTED|interrupted by another navigation", error.message):
+            if not re.search("ERR_ABORTED|interrupted by another navigation|Not attached", error.message):
                 raise
 
 

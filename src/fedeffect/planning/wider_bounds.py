@@ -18,7 +18,7 @@ from fedeffect.planning.cohort.outcome_bounds import Bounds, rounded_outwards
 from fedeffect.study.outcomes import continuous_outcomes
 
 _NEIGHBOURS = 3
-"""A tail must surely hold more patients than a small cell, with the noise of so many bins."""
+"""A tail must surely hold more patients than a small cell, with the noise of at least so many bins."""
 _NEAR = 2  # bins
 _SURE_ALONE, _SURE, _LIKELY, _EACH_GAP = 4.5, 4.0, 2.0, 0.4  # standard deviations of the noise
 
@@ -62,11 +62,12 @@ def _bins_to_hold(counts: Floats, variance: float) -> int:
     more evidence, since a false alarm there costs twice the width again.
     Intervals allow for a few who are cut near the bound, but not for far ones, so those need only be sure.
     """
-    deviation, least = math.sqrt(variance), least_sure(_NEIGHBOURS * variance, _SURE)
+    deviation = math.sqrt(variance)
     sure = np.maximum(_SURE_ALONE * np.sqrt(variance * np.arange(1, _NEIGHBOURS + 1)), 1.0)
     likely = np.flatnonzero(counts > _LIKELY * deviation)
     for last, gap in zip(likely[::-1].tolist(), np.diff(likely, prepend=-1)[::-1] - 1, strict=True):
-        tail = total(counts[: last + (not gap)])
+        before = counts[: last + (not gap)]
+        tail, least = total(before), least_sure(max(len(before), _NEIGHBOURS) * variance, _SURE)
         far = np.add.accumulate(counts[_NEAR : last + 1][::-1][:_NEIGHBOURS])
         ends_a_tail = tail >= least and counts[last] > (_LIKELY + _EACH_GAP * gap) * deviation
         if ends_a_tail or (far >= sure[: len(far)]).any():
