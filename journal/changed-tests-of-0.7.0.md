@@ -242,6 +242,8 @@ Another reviewer, who also wrote none of the changes, read the diff as far as `4
 
 The new and changed tests that use processes, sockets or a browser wait on conditions. Two in `test_dial.py` use real timers: one counts hedged calls, expecting 16 and allowing 13 to 21, and one sleeps inside a wait of 200 s.
 Eight of them, with those two, passed 12 runs of 12 on three loaded cores. Eight more, which start a network, a browser or a command, passed 4 runs of 4.
-Eight of them, with those two, passed 12 runs of 12 on three loaded cores.
 
 After that review, `despite_refresh` in `test_acting.py` came to repeat a reload on a third message of the browser's, "Not attached to an active page". A full run had failed on it, when the page refreshed itself during the reload. No assertion changed.
+
+A run on an overloaded machine failed `test_every_promise_holds_through_kills_pauses_and_bad_disks` though no promise broke. Its last assertion wants a study that every site shaped, to compare with a twin.
+The last faults' 30 s had room for three studies, and a site whose files were being zeroed missed a round of each. Those faults now repeat, up to eight times, until two such studies have published. The faults before them, the seed and the assertions are the same.

@@ -38,7 +38,7 @@ def main() -> None:
 def record(fleet: Path, folder: Path, seconds: float, submitters: int, patience: float, seed: int) -> None:
     """Load a running network, wait for every study, then read and audit every version."""
     settings = run.Settings(submitters, seed, patience, auditors=max(1, len(os.sched_getaffinity(0)) - 1))
-    asyncio.run(run.record(Fleet(fleet), folder, lambda: asyncio.sleep(seconds), settings))
+    asyncio.run(run.record(Fleet(fleet), folder, lambda _: asyncio.sleep(seconds), settings))
 
 
 @main.command()

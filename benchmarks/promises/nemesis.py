@@ -20,6 +20,7 @@ from benchmarks.promises.faults import Strike
 from benchmarks.promises.fleet import Fleet
 from benchmarks.promises.nodes import Host, Node
 from benchmarks.promises.record import EPISODES, LOGS, Episode
+from benchmarks.promises.workload import Workload
 from fedeffect.identity.addresses import Replica
 from fedeffect.identity.pki import MEMBER_DAYS
 from fedeffect.local.ports import LOOPBACK, Ports
@@ -29,6 +30,7 @@ from fedeffect.site.home import SiteHome
 from fedeffect.wire import routes
 
 FOREVER_S = 1e9
+MOST_ENCORES, LEAST_TWINS = 8, 2
 GUESTS = 2
 TIGHT_BUDGET = 0.05
 """Under the cost of one study at a small site, so that the last analyst's studies pass it there. The site
@@ -161,7 +163,7 @@ class Nemesis:
         self._trial, self._settings, self._out = trial, settings, out
         self._healed, self._calm = asyncio.Event(), asyncio.Event()
 
-    async def strike(self) -> None:
+    async def strike(self, workload: Workload) -> None:
         """Returns with everything running. An eighth of the sites, or two, are impaired all the while."""
         if self._trial.script:
             await self._until_served_by(self._founders)
@@ -181,11 +183,15 @@ class Nemesis:
             self._healed.set()
         for site in self._sites:
             site.signal(signal.SIGCONT)
-        # One digest is owed only where no site missed a round, so the last faults keep no site away.
+        # One digest is owed only where no site missed a round, so the last faults stop no site.
+        # Damage can still make one miss a round, so they repeat until there are digests to compare.
         async with asyncio.TaskGroup() as group:
             damage = group.create_task(faults.damage(Strike(self._sites, [], FOREVER_S, random.Random(0))))
-            for kind in self._trial.encore:
-                await self._episode(kind, draw)
+            for _ in range(MOST_ENCORES):
+                for kind in self._trial.encore:
+                    await self._episode(kind, draw)
+                if len(workload.shaped_by_all()) >= LEAST_TWINS:
+                    break
             damage.cancel()
         self._calm.set()
 

@@ -38,7 +38,9 @@ class Settings:
     repeats: bool = False
 
 
-async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]], settings: Settings) -> None:
+async def record(
+    fleet: Fleet, out: Path, faults: Callable[[Workload], Awaitable[None]], settings: Settings
+) -> None:
     """Keep the network under load until `faults` returns."""
     out.mkdir(parents=True, exist_ok=True)
     founders = fleet.home("auditor").network().by_name
@@ -58,7 +60,7 @@ async def record(fleet: Fleet, out: Path, faults: Callable[[], Awaitable[None]],
             workload = Workload(fleet, recorder, settings.seed, settings.probe_every_s, settings.repeats)
             tasks = [group.create_task(client) for client in workload.clients(settings.submitters)]
             tasks.append(group.create_task(_report(recorder)))
-            await faults()
+            await faults(workload)
             for task in tasks:
                 task.cancel()
         async with connect(recorder, "sweep", auditor) as caller:

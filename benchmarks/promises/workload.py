@@ -68,15 +68,18 @@ class Workload:
             yield self._probe(prober, kind, lane)
         yield self._watch_own_stalls()
 
+    def shaped_by_all(self) -> list[Posed]:
+        """The published studies of which no site missed a round."""
+        seen = filter(None, map(self._recorder.latest.get, self._submitted))
+        return [self._posed[each.title] for each in seen if each.versions and not each.missed_planning]
+
     async def repeat_in_calm(self) -> None:
         """Give a twin to each study that all sites shaped, or its digest would be compared with none.
 
         One more study waits for every site, so each has caught up before its log is read.
         """
-        seen = (self._recorder.latest[study] for study in self._submitted)
-        shaped = [self._posed[each.title] for each in seen if each.versions and not each.missed_planning]
         last = Posed(title="", key="", question=0, seed=self._random.randrange(1 << 30))
-        distinct = {(posed.question, posed.seed): posed for posed in [*shaped, last]}
+        distinct = {(posed.question, posed.seed): posed for posed in [*self.shaped_by_all(), last]}
         for posed, home in zip(distinct.values(), itertools.cycle(self._fleet.analysts())):
             key = next(self._keys)
             self._recorder.write(twin := Posed(title=key, key=key, question=posed.question, seed=posed.seed))
