@@ -247,3 +247,4 @@ After that review, `despite_refresh` in `test_acting.py` came to repeat a reload
 
 A run on an overloaded machine failed `test_every_promise_holds_through_kills_pauses_and_bad_disks` though no promise broke. Its last assertion wants a study that every site shaped, to compare with a twin.
 The last faults' 30 s had room for three studies, and a site whose files were being zeroed missed a round of each. Those faults now repeat, up to eight times, until two such studies have published. The faults before them, the seed and the assertions are the same.
+A reviewer who did not write this found it as strict. It can still stop too early, since it does not ask which sites sealed, and as before it can pass with few digests compared. Three loaded runs took about 250 s each, and two of them needed four repeats.

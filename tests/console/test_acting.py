@@ -45,7 +45,9 @@ def despite_refresh(navigate):
         try:
             return navigate()
         except Error as error:
-            if not re.search("ERR_ABORTED|interrupted by another navigation|Not attached", error.message):
+            if not re.search(
+                "ERR_ABORTED|interrupted by another navigation|Not attached to an active", error.message
+            ):
                 raise
 
 
