@@ -158,3 +158,33 @@ This is commit `a756f3ee`, one run of each. We stopped the screen after 14 minut
 
 The store, the sites' queues, the streams and the closing of rounds have all changed since those runs. Which of the round's goals for separate machines are now met, over whole hours, and where has the bottleneck gone?
 That needs the same networks: 14 machines for the OMOP hour, 14 for the screen, 12 for the flat week, and 20 or 22 for 1,000 sites with three or five coordinators.
+
+The first three columns are commit `e3d20145`, and the others `d52b505d`. Each is one run. A loop of Python took from 3.2 to 10.0 ms on the machines, and one coordinator lost a sixth of its processor's time to its host when we looked.
+The three hours were cut about a minute after their last arrivals. The flat sites and the light ones had no sampling of threads.
+
+| | The OMOP hour | The screen | The flat week | 1,000 sites, one study | 800 queued | The same, five coordinators |
+|---|--:|--:|--:|--:|--:|--:|
+| Studies in the logs | 37 of 40 | 177 | 181 of 200 | 2 | 45 | 48 |
+| **Took** | **2 s beyond the rule; p95 119** | **174 of 231 pairs in the hour** | **11 s beyond the rule; p95 236** | **20 s** | **450 an hour** | **369 an hour** |
+| **The limit,** from bytes and round trips | 4.5 s, or the rule's wait | 16 minutes | 1.2 s, or the rule's wait | 2.8 s | 1,560 | 2,560 |
+| Rounds; MB sent up | 23; 135 | 26; 154 | 12; 28 | 12; 88 | 12; 87 | 12; 88 |
+| *Mean s until: half; 90%; last; waits no more; next stage* | | | | | | |
+| Profile, with compiling | 2.2; 5.0; 11; 12; 13 | 7.7; 25; 48; 57; 58 | 0.6; 1.5; 6.6; 7.6; 7.9 | 1.8; 2.1; 2.3; 4.2; 5.4 | 3.7; 5.5; 7.7; 8.1; 9.8 | 3.6; 7.9; 14; 14; 16 |
+| Learn | 8.4; 12; 17; 18; 25 | 17; 45; 109; 127; 139 | 4.2; 6.8; 11; 12; 15 | 2.9; 3.8; 4.3; 4.3; 7.2 | 14; 25; 29; 29; 37 | 11; 33; 54; 54; 62 |
+| Census | 0.6; 1.0; 1.6; 1.9; 2.2 | 1.0; 2.4; 4.2; 4.4; 4.9 | 0.4; 0.7; 1.6; 1.8; 2.1 | 0.4; 0.5; 0.6; 0.6; 0.9 | 1.5; 2.7; 3.8; 3.8; 4.9 | 1.6; 4.3; 8.7; 8.7; 9.9 |
+| Score | 1.5; 8.1; 241; 268; 269 | 4.3; 11; 34; 39; 41 | 0.9; 5.5; 170; 174; 175 | 1.5; 1.9; 2.7; 2.7; 5.6 | 2.7; 3.8; 5.2; 5.2; 9.5 | 3.0; 6.5; 12; 12; 17 |
+| One answer, s: typical; slowest 1% | 0.5; 5.7 | 0.7; 19 | 0.4; 5.9 | 1.2; 3.4 | 2.2; 18 | 2.2; 21 |
+| *Sites' time up to the 90%* | | | | | | |
+| Computing; sending; on disk | 22%; 10%; 0% | 21%; 6%; 0% | 24%; 10% | 17%; 23% | 6%; 40% | 6%; 26% |
+| Waiting for other sites; for the request; behind other work | 48%; 11%; 2% | 54%; 4%; 14% | 54%; 12%; 0% | 21%; 15%; 24% | 33%; 20%; 1% | 50%; 17%; 1% |
+| *Why the last was last* | A fault, 93% | Behind other pairs, 70% | It had not begun, 94%, which includes being down | Computing, 50% | Sending or awaiting the request, 78% | The same, 86% |
+
+### What stands in the way
+
+- **The OMOP hour met its goal, on this seed.** Profile fell from 64 s to 13, and Learn from 41 to 25. What is left beyond the rule is nearly all a needed site that is down or slowed. A study still takes 40 s before Score, which is nine times the limit, and an outage that begins in those seconds is not excused.
+- **The screen's bottleneck moved from the largest site to the smallest.** Its pace fell from 36 pairs in the first ten minutes to about 20 in the last. One of the two smallest hospitals used 2,623 core-seconds, against the largest's 3,968, and sat out of many pairs. [At one site](large-screens.md) that late cost was the budget's check, which grows with the pairs before it. We did not profile it here. Of the pairs, 59 were planned again at least once.
+- **The flat week's median fell from 57 s to 11, and its 95th percentile is four times its goal.** The 57 s were of the hour's first 25 minutes, so the two are not quite alike. Twelve studies were planned again, mostly for the models' bias. **Three failed because the largest site said that it lacked memory (H40).** None of the earlier run's 89 had. We have not traced it. Since then a site's tables share one allowance, and it runs more tasks at once.
+- **At 1,000 sites the first changes gained nothing, and the next doubled the rate.** Commit `70eb0da0` read answers as they came and had lanes between coordinators, and did 199 studies an hour with reads at 1,278 ms. Its profile showed threads that gave shares holding the interpreter's lock, and sites changing homes. With shares in workers and no shedding for a busy loop it did 450, on machines that were quicker too.
+- **Five coordinators do no better than three.** Each event loop still spends 6 core-seconds on every study, however many share the sites, and its process sits at 100 to 110% of a core while seven idle. So that cost follows the network's size and not a home's. Streams in front processes are untried.
+
+The clusters used about 580 core-hours.
