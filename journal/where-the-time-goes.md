@@ -160,7 +160,7 @@ The store, the sites' queues, the streams and the closing of rounds have all cha
 That needs the same networks: 14 machines for the OMOP hour, 14 for the screen, 12 for the flat week, and 20 or 22 for 1,000 sites with three or five coordinators.
 
 The first three columns are commit `e3d20145`, and the others `d52b505d`. Each is one run. A loop of Python took from 3.2 to 10.0 ms on the machines, and one coordinator lost a sixth of its processor's time to its host when we looked.
-The three hours were cut about a minute after their last arrivals. The flat sites and the light ones had no sampling of threads.
+The three hours were cut within three minutes of their ends. The flat sites and the light ones had no sampling of threads.
 
 | | The OMOP hour | The screen | The flat week | 1,000 sites, one study | 800 queued | The same, five coordinators |
 |---|--:|--:|--:|--:|--:|--:|
@@ -182,8 +182,8 @@ The three hours were cut about a minute after their last arrivals. The flat site
 ### What stands in the way
 
 - **The OMOP hour met its goal, on this seed.** Profile fell from 64 s to 13, and Learn from 41 to 25. What is left beyond the rule is nearly all a needed site that is down or slowed. A study still takes 40 s before Score, which is nine times the limit, and an outage that begins in those seconds is not excused.
-- **The screen's bottleneck moved from the largest site to the smallest.** Its pace fell from 36 pairs in the first ten minutes to about 20 in the last. One of the two smallest hospitals used 2,623 core-seconds, against the largest's 3,968, and sat out of many pairs. [At one site](large-screens.md) that late cost was the budget's check, which grows with the pairs before it. We did not profile it here. Of the pairs, 59 were planned again at least once.
-- **The flat week's median fell from 57 s to 11, and its 95th percentile is four times its goal.** The 57 s were of the hour's first 25 minutes, so the two are not quite alike. Twelve studies were planned again, mostly for the models' bias. **Three failed because the largest site said that it lacked memory (H40).** None of the earlier run's 89 had. We have not traced it. Since then a site's tables share one allowance, and it runs more tasks at once.
+- **The screen's bottleneck moved from the largest site to the smallest.** Its pace fell from 36 pairs in the first ten minutes to about 20 in each of the last two. One of the two smallest hospitals used 2,623 core-seconds, against the largest's 3,968, and sat out of many pairs. [At one site](large-screens.md) that late cost was the budget's check, which grows with the pairs before it. We did not profile it here. Of its studies, 59 were planned again at least once.
+- **The flat week's median fell from 57 s to 11, and its 95th percentile is four times its goal.** The 57 s were of the hour's first 25 minutes, so the two are not quite alike. Twelve studies were planned again, mostly for the models' bias. **Three failed because the largest site said that it lacked memory (H25).** It declined four, three of them within 5 s, in fitting rounds that had run for under a second. None of the earlier run's 89 had failed. We have not traced it. Since then a site's tables share one allowance, and it runs more tasks at once.
 - **At 1,000 sites the first changes gained nothing, and the next doubled the rate.** Commit `70eb0da0` read answers as they came and had lanes between coordinators, and did 199 studies an hour with reads at 1,278 ms. Its profile showed threads that gave shares holding the interpreter's lock, and sites changing homes. With shares in workers and no shedding for a busy loop it did 450, on machines that were quicker too.
 - **Five coordinators do no better than three.** Each event loop still spends 6 core-seconds on every study, however many share the sites, and its process sits at 100 to 110% of a core while seven idle. So that cost follows the network's size and not a home's. Streams in front processes are untried.
 
