@@ -23,6 +23,7 @@ Codes for unknown and filler dates are found by `dictionary/fillers.py`, and oth
 |---|---|---|
 | Where to map retired concepts | Add them to each set; map each record as it is read | Adding them to sets leaves the history, outages and bars wrong. A retired form of a barred concept was readable. Mapping needs each table's distinct codings, once for each store |
 | A retired concept that maps to nothing | Sit out; warn | Nothing says which set it belonged to, and every real export has some. So it warns. But a site with no `concept_relationship` can simply load it, so that one sits out if a single such concept has a third as many people as the set |
+| A destination, race or ethnicity that maps to nothing (P50) | Sit out; warn; new reasons of their own | It warns, as a retired concept does, under the reasons that such records and causes of death had. A vocabulary that is cut down to the events' concepts would otherwise stop a sound site. The usual concepts for other and unknown are not standard either, and are read as blank. A site with next to no usable destination still sits out |
 | A steady share of concept 0 | Sit out from half; warn | Whole feeds of tests are often unmapped while the outcome is not. It warns from 20%, as before |
 | Unmapped since a date | Censor those months; sit out | If next to all are unmapped, it is an outage, and the answer is right. If only some are, censoring would rest on the outcome's own rate. So the site sits out if mapped records fall as unmapped ones rise, and only warns if they do not, which is how a new feed looks |
 | Other results | Count every other result; guess synonyms; go by names | Counting all refuses every test that has negatives. The same name, or the same standard concept, is the same result. For a yes or a no, a result that says the same or has an unknown meaning is the analyst's to settle. Categories, such as smoking, only warn |

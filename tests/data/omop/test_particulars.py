@@ -23,7 +23,8 @@ from tests.data.omop import records as cdm
 
 WHITE, BLACK, ASIAN, CHINESE, HISPANIC, OTHER = 8527, 8516, 8515, 38003579, 38003563, 8522
 HOSPICE, HOME_HOSPICE, REHABILITATION = 8546, 8547, 8920
-RETIRED = 901
+RETIRED, NO_INFORMATION = 901, 44814650
+NOT_HISPANIC = 38003564  # which the test's vocabulary lacks
 TAKES = (cdm.TARGET, 0, 30)
 TO_HOSPICE = {"include": [cdm.ADMISSION], "discharged_to": [HOSPICE]}
 OF_BLEEDING = {"death": True, "cause": "bleed"}
@@ -135,6 +136,42 @@ def test_deaths_whose_cause_is_blank_or_maps_to_nothing_give_a_warning(cause, tm
     assert [(each.reason, each.patients) for each in table.provenance.doubts if each.could_matter] == [
         ("results that may be lost", 40)
     ]
+
+
+def weighty(table):
+    found = (each for each in table.provenance.doubts if each.could_matter)
+    return [(each.reason, each.concept_set, each.column, each.patients) for each in found]
+
+
+@pytest.mark.parametrize("destination", [RETIRED, REHABILITATION, NO_INFORMATION, 0, None])
+def test_only_discharges_whose_destination_maps_to_nothing_give_a_warning(destination, tmp_path):
+    made = database()
+    for person in range(200):
+        made.patient(person, TAKES, (cdm.ADMISSION, 3, 20, HOSPICE if person % 5 else destination))
+    table = cdm.compiled(made, tmp_path, cdm.study(outcome="end", concepts={"end": TO_HOSPICE}))
+    assert weighty(table) == [("results that may be lost", "end", None, 40)] * (destination == RETIRED)
+    assert [cdm.values(table, person, "end")[0] for person in range(2)] == [0, 1]
+
+
+def test_a_site_with_no_standard_destination_is_not_read_as_having_no_events(tmp_path):
+    made = database()
+    for person in range(40):
+        made.patient(person, TAKES, (cdm.ADMISSION, 3, 5, RETIRED))
+    table = cdm.compiled(made, tmp_path, cdm.study(outcome="end", concepts={"end": TO_HOSPICE}))
+    assert ("blank results", "end", None, 40) in weighty(table)
+
+
+@pytest.mark.parametrize("column", ["race", "ethnicity"])
+@pytest.mark.parametrize(
+    ("concept", "is_lost"), [(RETIRED, True), (OTHER, False), (NO_INFORMATION, False), (0, False)]
+)
+def test_a_race_or_ethnicity_that_maps_to_nothing_gives_a_warning(column, concept, is_lost, tmp_path):
+    made = database().patient(999, TAKES, (cdm.BLEED, 5))
+    for person in range(200):
+        own = {"race": WHITE, "ethnicity": NOT_HISPANIC} | ({} if person % 5 else {column: concept})
+        made.patient(person, TAKES).rows["person"][-1] += (*own.values(),)
+    table = cdm.compiled(made, tmp_path, cdm.study(covariates=["race", "ethnicity"]))
+    assert weighty(table) == [("unplaced concepts", None, column, 40)] * is_lost
 
 
 def test_the_charlson_index_counts_the_worst_grade_of_each_disease(tmp_path):

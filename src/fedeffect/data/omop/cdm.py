@@ -109,6 +109,8 @@ EVENTS: Mapping[Domain, CdmTable] = {
     ),
 }
 DESTINATIONS = ("discharged_to", "discharge_to")
+UNSTATED = (0, 8522, 8552, 44814649, 44814650, 44814653, 44814659, 44814660)
+"""No standard concept says other, unknown, several or declined, so a race or a destination may have these."""
 """One field, as CDM 5.4 and 5.3 name it."""
 
 

@@ -56,6 +56,7 @@ def compile_cohort(
             *accounts.count_in_database(design, resolved),
             *accounts.count_doubts(engine, design, resolved),
             *particulars.count_blanks(engine, tables, design, resolved),
+            *particulars.count_unplaced(engine, tables, design),
             *count_people(engine, design, resolved, gaps),
         ]
         struck = accounts.set_patients(engine, design)

@@ -18,7 +18,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.episodes import EPISODE, SiteScope, site_scope
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.manifest import Problem, Unusable
-from fedeffect.data.omop.standard import records_of, with_retired
+from fedeffect.data.omop.standard import records_of, unplaced_among, with_retired
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.criteria.base import query_of
@@ -142,7 +142,7 @@ def _add(
         last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
         result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
         position = _POSITION if domain == "condition" and is_ranked else "NULL"
-        is_near = f"reason = 'other visits' OR {near.IS_LONG}" if domain == "visit" else "false"
+        is_near = f"reason <> 'unmapped visits' OR {near.IS_LONG}" if domain == "visit" else "false"
         engine.run(
             f"""INSERT INTO found
             SELECT place, person, concept, day, {last_day}, $domain, {value_and_unit(table)}, {position},
@@ -171,15 +171,20 @@ def _add(
 
 
 def _as_discharges(tables: Tables, visits: str, destinations: Mapping[str, list[int]]) -> str:
-    """Where a condition on `place` holds, a visit needs one of its destinations, and starts as it ends."""
+    """Where a condition on `place` holds, a visit needs one of its destinations, and starts as it ends.
+
+    One whose destination the vocabulary cannot place may have had one of them.
+    """
     stored = f"SELECT DISTINCT {DESTINATION} FROM {visits} WHERE {DESTINATION} <> 0"
+    is_lost = f"{DESTINATION} IN {unplaced_among(tables, stored)} AND {DESTINATION} NOT IN {cdm.UNSTATED}"
     is_met = " AND ".join(
         f"(NOT {own} OR {DESTINATION} IN {with_retired(tables, f'SELECT unnest({ids})', stored)})"
         for own, ids in destinations.items()
     )
     ended = f"CASE WHEN last_day >= day AND last_day <> {cdm.UNREAD} THEN last_day END"
     day = f"if({' OR '.join(destinations)}, {ended}, day)"
-    return f"(SELECT * REPLACE ({day} AS day) FROM {visits} WHERE {is_met})"
+    return f"""(SELECT * REPLACE ({day} AS day, if({is_met}, reason, 'results that may be lost') AS reason)
+        FROM {visits} WHERE ({is_met}) OR (reason IS NULL AND {is_lost}))"""
 
 
 def _judge_results(engine: Engine, tables: Tables, design: Design, name: str) -> None:

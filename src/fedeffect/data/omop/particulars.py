@@ -1,15 +1,15 @@
 """Reads what a hospital must allow by name: race, ethnicity, care site, destinations and causes of death."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.accounts import Count
+from fedeffect.data.omop.accounts import ARMS, Count
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.matches import DESTINATION, in_sets
 from fedeffect.data.omop.patients import EXPOSED, Dense
-from fedeffect.data.omop.standard import maps_to, records_of
+from fedeffect.data.omop.standard import maps_to, records_of, unplaced_among
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
@@ -62,33 +62,44 @@ def _grouped(engine: Engine, tables: Tables, column: str) -> str:
         WHERE descendant NOT IN (FROM barred) GROUP BY row"""
 
 
+def count_unplaced(engine: Engine, tables: Tables, design: Design) -> Iterator[Count]:
+    """In each arm, and in both: the patients whose race or ethnicity is blank for want of a mapping."""
+    for column in design.labelled:
+        if column in columns.GROUPS and tables.has(cdm.PERSON, column):
+            people = tables.read(cdm.PERSON, EXPOSED, fields=["person", column])
+            known = *cdm.UNSTATED, *columns.GROUPS[column].values()
+            lost = unplaced_among(
+                tables, f"SELECT DISTINCT {column} FROM {people} WHERE {column} NOT IN {known}"
+            )
+            for counts in engine.rows(
+                f"""SELECT count(DISTINCT person) FILTER ({column} IN {lost}), count(DISTINCT person)
+                FROM {people} JOIN {ARMS} USING (person) GROUP BY ROLLUP (treated) ORDER BY treated"""
+            ):
+                yield Count("unplaced concepts", None, counts[0], counts[1], column)
+
+
 def count_blanks(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> Iterator[Count]:
     """In the whole database: the patients who have no destination or cause, for each set that reads one."""
     for name in design.named:
         for part in sorted(design.with_settings([name])) if name in resolved.members else ():
             if design.concepts[part].cause:
-                blank = _blank(engine, _readable_causes(tables), "cause")
+                blank = _blank(engine, tables, tables.read(cdm.DEATH, fields=["person", "cause"]), "cause")
                 yield from (Count(why, name, *blank) for why in ("blank results", "results that may be lost"))
-            if design.concepts[part].discharged_to:
+            if listed := design.concepts[part].discharged_to:
                 among = Among("concept", f"SELECT concept FROM members WHERE {in_sets(design, [part])}")
                 visits = records_of(tables, "visit", among, fields=["person", *cdm.DESTINATIONS])
-                yield Count("blank results", name, *_blank(engine, visits, DESTINATION), share=_ALL_BUT_FEW)
+                blank = _blank(engine, tables, visits, DESTINATION, listed)
+                yield Count("blank results", name, *blank, share=_ALL_BUT_FEW)
 
 
-def _readable_causes(tables: Tables) -> str:
-    """A cause that is not standard, and maps to nothing, is in no set. So it is as good as blank."""
-    deaths = tables.read(cdm.DEATH, fields=["person", "cause"])
-    if not tables.has(cdm.CONCEPT, "standard"):
-        return deaths
-    stored = f"SELECT DISTINCT cause FROM {deaths} WHERE cause <> 0"
-    described = tables.read(cdm.CONCEPT, Among("concept", stored), fields=["concept", "standard"])
-    placed = f"""(SELECT concept FROM {described} WHERE standard NOTNULL
-        UNION SELECT concept FROM {maps_to(tables, stored)})"""
-    return f"(SELECT person, if(cause IN {placed}, cause, 0) AS cause FROM {deaths})"
-
-
-def _blank(engine: Engine, rows: str, field: str) -> tuple[int, int]:
+def _blank(
+    engine: Engine, tables: Tables, rows: str, field: str, listed: Sequence[int] = ()
+) -> tuple[int, int]:
+    """A concept that is not `listed`, is not standard and maps to nothing is as good as blank."""
+    others = f"SELECT DISTINCT {field} FROM {rows} WHERE {field} NOT IN {(0, *listed)}"
     [(people, told)] = engine.rows(
-        f"SELECT count(DISTINCT person), count(DISTINCT person) FILTER ({field} <> 0) FROM {rows}"
+        f"""SELECT count(DISTINCT person),
+            count(DISTINCT person) FILTER ({field} <> 0 AND {field} NOT IN {unplaced_among(tables, others)})
+        FROM {rows}"""
     )
     return people - told, people

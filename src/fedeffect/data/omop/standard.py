@@ -102,6 +102,15 @@ def maps_to(tables: Tables, concepts: str) -> str:
         QUALIFY kind = max(kind) OVER (PARTITION BY concept))"""
 
 
+def unplaced_among(tables: Tables, concepts: str) -> str:
+    """A subquery of those of that query's concepts that are not standard, and map to nothing."""
+    if not tables.has(cdm.CONCEPT, "standard"):
+        return "(SELECT 0 WHERE false)"
+    described = tables.read(cdm.CONCEPT, Among("concept", concepts), fields=["concept", "standard"])
+    return f"""({concepts} EXCEPT SELECT concept FROM {described} WHERE standard NOTNULL
+        EXCEPT SELECT concept FROM {maps_to(tables, concepts)})"""
+
+
 def with_retired(tables: Tables, concepts: str, stored: str) -> str:
     """A subquery of the first query's concepts, and of those of the second that map to them."""
     return f"({concepts} UNION SELECT concept FROM {maps_to(tables, stored)} WHERE standard IN ({concepts}))"

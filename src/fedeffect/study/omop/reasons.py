@@ -44,7 +44,8 @@ REASONS: dict[str, Reason] = {
         0.25,
     ),
     "results that may be lost": Reason(
-        "many patients have only tests with no value_as_concept_id, or a death with no standard cause",
+        "many patients have only tests with no value_as_concept_id, a death with no standard cause, or a "
+        "discharge to a place whose concept is not standard",
         stops="never",
     ),
     "blank values": Reason(
@@ -95,8 +96,8 @@ REASONS: dict[str, Reason] = {
         stops="if it selects",
     ),
     "unplaced concepts": Reason(
-        "many records in its tables have a concept that is not standard and maps to none, or that "
-        "concept_ancestor lacks",
+        "many records in its tables have a concept, such as a diagnosis or a race, that is not standard and "
+        "maps to none, or that concept_ancestor lacks",
         0.04,
         stops="never",
     ),
