@@ -152,8 +152,8 @@ def test_an_outdated_site_that_is_removed_stays_out_until_it_is_upgraded(simulat
         await site.call(lambda c: c.sites.decisions.remove("a"))
         with pytest.raises(Denied, match="upgraded"):
             await site.register()
-        assert not (await site.work()).registered
         site.protocol = api.PROTOCOL
+        assert not (await site.work()).registered
         await site.register()
         assert (await site.work()).registered
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.coordinator.scheduling import rounds
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import Counted
 from fedeffect.wire import api
@@ -30,6 +31,28 @@ def test_a_strict_study_waits_for_an_older_site_and_gives_it_nothing(simulated):
         net.sites["s3"].protocol = api.PROTOCOL
         await net.analyst.until(study)
         assert sorted((await net.analyst.result(study))["summaries"]) == sorted(FIVE)
+
+
+def test_an_older_site_is_told_to_upgrade_and_is_listed_so_between_its_calls(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        (older := net.sites["s3"]).protocol = OLDER
+        older.stop()  # release 0.6.0 has no stream, so only its polls are heard
+        study = await net.analyst.submit("k")
+        await asyncio.sleep(60)
+
+        async def shown():
+            health = await net.analyst.call(lambda c: c.network.sites())
+            (state,) = (site.state for site in health.sites if site.site == "s3")
+            return state, (await net.analyst.status(study)).progress.delays["s3"]
+
+        with pytest.raises(Denied, match="Upgrade fedeffect"):
+            await older.work()
+        await asyncio.sleep(5)  # its pause after a refusal
+        assert await shown() == ("online", "outdated")
+        await asyncio.sleep(10)
+        assert await shown() == ("offline", "offline")
 
 
 def test_a_lenient_study_says_why_an_older_site_is_absent_and_gains_it_later(simulated):

@@ -300,7 +300,13 @@ class ToySite(Caller):
             # As a real site does, it also tells of a task whose round has closed and which it still computes.
             closed = [self._computing] if self._computing not in (None, *map(key_of, self.tasks)) else []
             activity = tuple(map(self._activity, (*map(key_of, self.tasks), *closed)))
-            work = await self.work(site_api.Poll(cursor=cursor, activity=activity))
+            try:
+                work = await self.work(site_api.Poll(cursor=cursor, activity=activity))
+            except Denied as denied:
+                if denied.status != 426:
+                    raise
+                await asyncio.sleep(5)  # as every release has done
+                continue
             cursor, asked_at = work.cursor, self.streams.asked_at
             self.tasks = tuple(
                 t for t in work.tasks if self._answered_at.get((t.study, t.round), -1) < asked_at

@@ -63,7 +63,8 @@ class Problem(Wire, frozen=True):
     """The body of every error.
 
     400 bad input, 403 not allowed, 404 unknown, 409 conflicts with what is stored, 413 too large,
-    429 the queue is full, 503 this coordinator cannot reach a majority (try another).
+    426 the site must be upgraded, 429 the queue is full, 503 this coordinator cannot reach a majority (try
+    another).
     """
 
     error: str

@@ -106,7 +106,7 @@ class Poll(Wire, frozen=True):
 
     The answer comes at once if `cursor` is out of date, and otherwise within `MAX_HOLD_S`.
     `pinned` names the studies for which the site keeps a snapshot or working files.
-    The site is given only tasks of the `protocol` that it states.
+    A site whose `protocol` is earlier than the coordinators' gets 426, and one with a later gets no tasks.
     `trouble` is what keeps it from some or all of its work, until the hospital mends it.
     `node` is drawn at random at each start, and tells this machine from a standby of the same site.
     It `stands_by` while another has the lease.

@@ -41,6 +41,8 @@ SETTLING_S = 30.0
 slow link would take the lease from each other for ever (journal/decision-log.md)."""
 STUCK_COVER_S = 12 * 3600.0
 """How long a study waits for a stuck machine to be mended, if the site's working one lacks its table."""
+REFUSED_PAUSE_S = 5.0
+"""How long a site of an earlier release waits to poll again, after it is told to upgrade."""
 MOST_MACHINES = 4
 """Of one site, that are told apart. A node that restarts is a new one."""
 
@@ -325,7 +327,10 @@ class Presence:
         return {site for site in sites if (self.workload(site).protocol or protocol) < protocol}
 
     def is_online(self, site: str, now: float) -> bool:
-        return site in self._heard and now - self._heard[site][0] < self._offline_s
+        if (heard := self._heard.get(site)) is None:
+            return False
+        pause_s = REFUSED_PAUSE_S if (heard[1].protocol or PROTOCOL) < PROTOCOL else 0.0
+        return now - heard[0] < self._offline_s + pause_s
 
     def is_slow(self, site: str, now: float) -> bool:
         return now - self._slow_at.get(site, -math.inf) < FORGOTTEN_S

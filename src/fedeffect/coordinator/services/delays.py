@@ -73,8 +73,9 @@ def _delays(components: Components, active: ActiveStudy, late: Iterable[str]) ->
     outdated = presence.outdated(sites, api.PROTOCOL)
 
     def delay(site: str) -> api.Delay:
-        doing = presence.doing(site, task, time)
-        return "outdated" if site in outdated and doing != "offline" else doing
+        if site in outdated and presence.is_online(site, time):
+            return "outdated"
+        return presence.doing(site, task, time)
 
     return {site: delay(site) for site in sites}
 

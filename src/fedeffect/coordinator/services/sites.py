@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 
 ACCEPTED, DUPLICATE = site_api.Receipt(outcome="accepted"), site_api.Receipt(outcome="duplicate")
 CLOSED = site_api.Receipt(outcome="closed")
+UPGRADE = "The coordinators run a later release. Upgrade fedeffect here, since studies wait for this site."
 CHECKS_AT_ONCE = 4  # summaries in memory while they are checked; this and the next are judgements
 IDLE_SYNC_S = 0.5
 """An idle poll may reuse a view that is this recent. If it needed none, a coordinator that has fallen behind
@@ -118,6 +119,8 @@ class SiteService:
         """The site's work, as soon as it is not what the poll has seen, or when its beat is due."""
         presence, began = self._components.presence, now()
         with presence.polled(site, poll, began, number):
+            if poll.protocol < api.PROTOCOL:
+                raise Denied(426, UPGRADE)
             work = await self._work(site, poll)
             if self._takes_away(work, poll) or now() - self._ledger_cache.synced_at > IDLE_SYNC_S:
                 with presence.attending(site, now()):
