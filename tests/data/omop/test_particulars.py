@@ -87,6 +87,69 @@ def test_a_discharge_counts_on_the_visits_last_day(column, tmp_path):
         cdm.compiled(tmp_path / "cdm", tmp_path, study, Access(barred=(HOME_HOSPICE,)))
 
 
+@pytest.mark.parametrize("outcome", [TO_HOSPICE, {"of": "to_hospice"}])
+@pytest.mark.parametrize("period", [{"landmark_days": 0}, {"grace_days": 1}])
+def test_the_entry_stays_own_discharge_is_an_outcome_and_no_transfer(period, outcome, tmp_path):
+    made = database()
+    stays = [[(0, 9, HOSPICE)], [(0, 3, 0), (3, 7, HOSPICE)], [(0, 9, REHABILITATION)], [(0, 0, HOSPICE)]]
+    for person, visits in enumerate(stays):
+        made.patient(person, TAKES, *((cdm.ADMISSION, *each) for each in visits))
+    concepts = {"stay": [cdm.ADMISSION], "to_hospice": TO_HOSPICE, "end": outcome}
+    study = cdm.study(
+        outcome="end", concepts=concepts, entry={"event": "stay", "treatment": "target", **period}
+    )
+    table = cdm.compiled(made, tmp_path, study)
+    found = [cdm.values(table, person, "end", "days_to_end") for person in range(4)]
+    assert found == [(1, 9), (1, 7), (0, 365), (1, 1) if "grace_days" in period else (None, 365)]
+
+
+def in_two_parts(made, folder, name, change):
+    whole = made.table(name)
+    (made.write(folder) / f"{name}.parquet").unlink()
+    pq.write_table(whole.slice(0, 1), folder / f"{name}_1.parquet")
+    pq.write_table(change(whole.slice(1)), folder / f"{name}_2.parquet")
+    return folder
+
+
+def two_who_die_in_a_hospice():
+    made = database().patient(9, TAKES, (cdm.BLEED, 5))
+    for person in range(2):
+        made.patient(person, TAKES, (cdm.ADMISSION, 0, 5, HOSPICE, 7)).rows["person"][-1] += (WHITE,)
+        made.rows["death"].append((person, 20, cdm.GUT_BLEED))
+    return made
+
+
+@pytest.mark.parametrize(
+    ("outcome", "name", "column"),
+    [
+        (TO_HOSPICE, "visit_occurrence", "discharged_to_concept_id"),
+        (OF_BLEEDING, "death", "cause_concept_id"),
+    ],
+)
+def test_a_part_that_lacks_the_field_is_not_read_as_having_no_events(outcome, name, column, tmp_path):
+    folder = in_two_parts(two_who_die_in_a_hospice(), tmp_path / "cdm", name, lambda part: part.drop(column))
+    with pytest.raises(Unusable, match=column):
+        cdm.compiled(folder, tmp_path, cdm.study(outcome="end", concepts={"end": outcome}))
+
+
+def test_parts_may_name_the_destination_as_either_version_does(tmp_path):
+    def older(part):
+        return part.rename_columns([name.replace("discharged", "discharge") for name in part.column_names])
+
+    folder = in_two_parts(two_who_die_in_a_hospice(), tmp_path / "cdm", "visit_occurrence", older)
+    table = cdm.compiled(folder, tmp_path, cdm.study(outcome="end", concepts={"end": TO_HOSPICE}))
+    assert [cdm.values(table, person, "end") for person in range(2)] == [(1,), (1,)]
+
+
+@pytest.mark.parametrize(
+    ("field", "name", "column"),
+    [("race", "person", "race_concept_id"), ("care_site", "visit_occurrence", "care_site_id")],
+)
+def test_a_site_lacks_a_column_that_one_part_lacks(field, name, column, tmp_path):
+    folder = in_two_parts(two_who_die_in_a_hospice(), tmp_path / "cdm", name, lambda part: part.drop(column))
+    assert field not in cdm.compiled(folder, tmp_path, READING[field]).kinds
+
+
 def test_a_death_from_another_cause_competes(tmp_path):
     made = database().patient(9, TAKES, (cdm.BLEED, 5))
     for person, cause in enumerate([cdm.GUT_BLEED, cdm.ULCER, None]):
@@ -245,10 +308,13 @@ def test_a_mistake_is_refused_with_its_cause(changes, cause):
         parse_study(cdm.study(**changes))
 
 
-@pytest.mark.parametrize("wards", [4, 30, 120])
-def test_race_and_care_site_are_adjusted_for_though_hospitals_share_ids(wards, tmp_path):
+@pytest.mark.parametrize(
+    ("wards", "design"),
+    [(4, {}), (30, {}), (120, {}), (30, {"matching": {}}), (30, {"matching": {"strata": 10}})],
+)
+def test_race_and_care_site_are_adjusted_for_though_hospitals_share_ids(wards, design, tmp_path):
     draw, tables = random.Random(0), {}
-    study = cdm.study(covariates=["race", "care_site"], subgroups={"white": "race = 'white'"})
+    study = cdm.study(covariates=["race", "care_site"], subgroups={"white": "race = 'white'"}, **design)
     for at in range(2):
         made = database()
         for person in range(4000):

@@ -33,7 +33,7 @@ def lacking_column(tables: Tables, read: Read) -> str | None:
     table = cdm_table(read.table)
     fields = {*read.fields, *["source"] * (read.is_by_source and read.role != "exit")}
     for field in sorted(fields.intersection(table.fields)) if tables.has_rows(table) else ():
-        if not tables.has(table, field) or tables.has_in_part(table, field):
+        if not tables.has_throughout(table, field):
             return f"{table.name}.{table.fields[field].column}"
     return None
 

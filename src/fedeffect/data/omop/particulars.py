@@ -23,7 +23,7 @@ def find_labels(engine: Engine, tables: Tables, design: Design, dense: Dense) ->
     found: dict[str, tuple[str, ...]] = {}
     for column in design.labelled:
         table = cdm.EVENTS["visit"] if column == columns.CARE_SITE else cdm.PERSON
-        if not tables.has(table, column):
+        if not tables.has_throughout(table, column):
             continue
         query = _care_sites(tables) if column == columns.CARE_SITE else _grouped(engine, tables, column)
         rows, ids = engine.arrays(query).values()
@@ -65,7 +65,7 @@ def _grouped(engine: Engine, tables: Tables, column: str) -> str:
 def count_unplaced(engine: Engine, tables: Tables, design: Design) -> Iterator[Count]:
     """In each arm, and in both: the patients whose race or ethnicity is blank for want of a mapping."""
     for column in design.labelled:
-        if column in columns.GROUPS and tables.has(cdm.PERSON, column):
+        if column in columns.GROUPS and tables.has_throughout(cdm.PERSON, column):
             people = tables.read(cdm.PERSON, EXPOSED, fields=["person", column])
             known = *cdm.UNSTATED, *columns.GROUPS[column].values()
             lost = unplaced_among(

@@ -77,6 +77,7 @@ def outcome_records(design: Design, named: str) -> str:
     if design.grace:
         named += f""" own ANTI JOIN (FROM {named} WHERE day = 0 AND {in_sets(design, design.arms[:1])}) entry
             ON own.row = entry.row AND own.day = 0 AND own.domain = entry.domain
+                AND NOT list_contains({design.places(design.discharges)}::BIGINT[], own.place)
                 AND (own.concept = entry.concept OR own.domain = {DOMAINS.index("visit")})"""
     return f"""SELECT *, day <= {eve:d} AS is_prior FROM {named}
         WHERE ({counts} AND (is_prior OR day > origin OR {not design.from_discharge}))

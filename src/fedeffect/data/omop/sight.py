@@ -69,12 +69,12 @@ def fault_of_tables(sight: Sight, design: Design, name: str, needed: set[Domain]
     tables, concepts = sight.tables, design.concepts[name]
     if concepts.death and not tables.has_rows(cdm.DEATH):
         return "the site's table death is absent or empty."
-    if concepts.cause and not tables.has(cdm.DEATH, "cause"):
-        return "the site's table death has no column cause_concept_id."
+    if concepts.cause and not tables.has_throughout(cdm.DEATH, "cause"):
+        return "the site's table death, or a part of it, has no column cause_concept_id."
     if concepts.discharged_to and needed - {"visit"}:
         return "it has `discharged_to`, but some of its concepts are not visits."
-    if concepts.discharged_to and not any(tables.has(cdm.EVENTS["visit"], each) for each in cdm.DESTINATIONS):
-        return "the site's table visit_occurrence has no column discharged_to_concept_id."
+    if concepts.discharged_to and not tables.has_throughout(cdm.EVENTS["visit"], *cdm.DESTINATIONS):
+        return "the site's table visit_occurrence, or a part of it, has no column discharged_to_concept_id."
     definitions = design.definitions
     fields = {field for read in definitions.readers[name] for field in read.fields}
     latest = (each.concepts for each in design.lookbacks.values() if each.take == "latest")

@@ -63,10 +63,11 @@ def find_discharges(engine: Engine, design: Design, resolved: Resolved) -> None:
 def follow_matches(engine: Engine, design: Design, resolved: Resolved) -> None:
     """Makes the view `cohort_matches`, of each row's `matches` up to the end of its follow-up.
 
-    No part of the entry episode after day 0 is an outcome. A `next` set has only what comes after it.
+    No visit of the entry episode after day 0 is an outcome, but its discharge may be. A `next` set has only
+    what comes after it.
     """
     is_transfer = "false"
-    if names := stay_sets(design, resolved)[1:]:
+    if names := [name for name in stay_sets(design, resolved)[1:] if name not in design.discharges]:
         later = design.places(name for name in names if design.concepts[name].next)
         is_transfer = f"""day <= discharged
             AND (list_contains({later}::BIGINT[], place) OR (day > day0 AND {_are_visits(design, names)}))"""

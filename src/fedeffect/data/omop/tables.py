@@ -89,6 +89,11 @@ class Tables:
         """Whether some parts have its column, and some do not."""
         return self.has(table, field) and not all(self._parts_with(table, field))
 
+    def has_throughout(self, table: CdmTable, *fields: str) -> bool:
+        """Whether every part has one of these columns."""
+        parts = (self._parts_with(table, field) for field in fields)
+        return self.has(table) and all(map(any, zip(*parts, strict=True)))
+
     def _parts_with(self, table: CdmTable, field: str) -> list[bool]:
         return [table.fields[field].column in columns for columns in self.store.table(table).parts]
 

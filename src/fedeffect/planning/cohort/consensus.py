@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from statistics import median_low
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from fedeffect.exact.maths import Floats, total
@@ -39,6 +39,7 @@ from fedeffect.messages.request import Header
 from fedeffect.planning.cohort.outcome_bounds import agree_outcome
 from fedeffect.study.codes import as_number
 from fedeffect.study.model import Question
+from fedeffect.study.omop.columns import CARE_SITE
 from fedeffect.study.seasons import SEASON_TERMS
 
 _MASS = np.diff(np.r_[0.0, (PROBABILITIES[1:] + PROBABILITIES[:-1]) / 2, 1.0])
@@ -112,7 +113,11 @@ class AgreedColumns(Struct, frozen=True):
         return cls(
             tuple(each.column for each in agreed[: len(question.described)]),
             outcome,
-            tuple(at for at, each in enumerate(covariates) if each.is_crowded),
+            tuple(
+                at
+                for at, each in enumerate(covariates)
+                if each.is_crowded or _has_own_ids(question, each.column)
+            ),
         )
 
     @classmethod
@@ -202,6 +207,13 @@ def _is_crowded(column: Category, sites: Sequence[Description]) -> bool:
         if len({*site.cuts} - numbers) > 1:
             return True
     return len(column.levels) > _MOST_UNCROWDED
+
+
+def _has_own_ids(question: Question, column: Number | Category) -> bool:
+    """A care site's id is another place at each hospital, so no term that they share can adjust for it."""
+    index = question.new_users or question.entry
+    is_read = index is not UNSET and CARE_SITE in (index.labelled or ())
+    return is_read and column.name == CARE_SITE and isinstance(column, Category)
 
 
 def _column(name: str, sites: Sequence[Description], measured: bool, heard: int) -> Number | Category:

@@ -153,6 +153,12 @@ class Design(Struct, frozen=True, dict=True):
         return self.index.labelled or ()
 
     @property
+    def discharges(self) -> list[str]:
+        """The outcomes whose episodes are the ends of visits."""
+        listing = {name for name, each in self.concepts.items() if each.discharged_to}
+        return [name for name in self.outcomes if listing & self.definitions.with_origins([name])]
+
+    @property
     def particulars(self) -> set[Particular]:
         """All that it reads."""
         found = {*self.labelled}
