@@ -25,10 +25,10 @@ def browser(width=1240, statuses=()):
         pytest.skip("Chromium is not on the PATH")
     with sync_playwright() as playwright:
         launched = playwright.chromium.launch(executable_path=chromium, args=["--disable-gpu", *_OFFLINE])
-        page = launched.new_page(viewport={"width": width, "height": 800})
-        page.set_default_timeout(240_000)
+        page = launched.new_context(viewport={"width": width, "height": 800}).new_page()
+        page.context.set_default_timeout(240_000)
         errors = []
-        page.on("console", lambda message: message.type == "error" and errors.append(message.text))
+        page.context.on("console", lambda message: message.type == "error" and errors.append(message.text))
         yield page
         assert not [text for text in errors if not any(f"status of {each}" in text for each in statuses)], (
             errors
@@ -45,6 +45,18 @@ def console(home):
         finally:
             process.terminate()
     assert process.returncode == 0
+
+
+def at_rest(page):
+    """Waits for a page that does not reload itself, since such a reload can cut short a way out of it."""
+    page.locator("html:not(:has(meta[http-equiv=refresh])) main").wait_for()
+
+
+def another_tab(page, address):
+    """The way to go on while `page` still reloads itself."""
+    tab = page.context.new_page()
+    tab.goto(address)
+    return tab
 
 
 def opened(page, html, tmp_path):

@@ -1,11 +1,11 @@
 """From a question to a downloaded report, in a browser, on running networks."""
 
 import os
-import re
 import subprocess
 import tomllib
 import urllib.error
 import urllib.request
+from itertools import combinations
 from pathlib import Path
 from urllib.parse import parse_qs, urlencode, urlsplit
 from xml.etree import ElementTree
@@ -13,16 +13,16 @@ from xml.etree import ElementTree
 import pandas as pd
 import pytest
 import tomli_w
-from playwright.sync_api import Error
 
 from fedeffect.client import Client
 from fedeffect.combining.bundle import audit
 from fedeffect.console import wording
 from fedeffect.study.parse import parse_study
+from fedeffect.study.series import parse_series
 from fedeffect.synth import omop
 from fedeffect.wire import routes
 from fedeffect.wire.study_api import Span
-from tests.console.browser import browser, console, opened
+from tests.console.browser import another_tab, at_rest, browser, console, opened
 from tests.end_to_end.hospitals import STUDY
 from tests.end_to_end.network import PATIENCE_S
 from tests.faults.running import WITHOUT_NORTH, Running, running
@@ -39,16 +39,9 @@ def press(page, name, role="button"):
         page.get_by_role(role, name=name, exact=True).click()
 
 
-def despite_refresh(navigate):
-    """A pending study's page refreshes itself, which cuts short any navigation that has just begun."""
-    while True:
-        try:
-            return navigate()
-        except Error as error:
-            if not re.search(
-                "ERR_ABORTED|interrupted by another navigation|Not attached to an active", error.message
-            ):
-                raise
+def count(page):
+    press(page, "Count the patients")
+    at_rest(page)
 
 
 def choose(page, field, words, button):
@@ -72,6 +65,11 @@ def saved(page, control):
 
 def download(page, name):
     return saved(page, page.get_by_text(name, exact=True))
+
+
+def written(page):
+    page.evaluate("document.querySelectorAll('details.card').forEach(each => each.open = true)")
+    return tomllib.loads(download(page, "Save as a file").read_text())
 
 
 def id_on(page):
@@ -131,10 +129,10 @@ def test_a_new_omop_question_becomes_a_report_while_each_coordinator_is_killed_i
         network.kill(second)
         page.get_by_role("button", name="Submit the study").dblclick()
         page.wait_for_url("**/study?id=*")
-        despite_refresh(page.reload)
-        despite_refresh(lambda: page.goto(counted))
-        press(page, "Submit the study")
+        another_tab(page, page.url)
+        press(another_tab(page, counted), "Submit the study")
         page.get_by_text("Download the report").wait_for()
+        page.reload()
         (study,) = (each for each in client.studies() if not each.dry_run)
         asked = client.definition(study)
         assert asked.concepts.items() > parse_study(omop.Question().document()).concepts.items()
@@ -198,9 +196,75 @@ def test_a_flat_study_is_defined_corrected_run_and_taken_further(network):
         series = network.client.series.wait(id_on(page), progress=False)
         assert series["main"].publication.digest == result.publication.digest
         assert network.client.definition(series["older"]).cohort == "age >= 55"
-        despite_refresh(page.reload)
+        at_rest(page)
         assert '"older"' in download(page, "Every estimate as CSV").read_text()
         assert "older" in download(page, "Download the report").read_text()
+
+
+def test_a_screen_of_conditions_is_defined_counted_run_and_started_from(network):
+    arms = {"young <b>&": "age < 55", 'the "middle"': "age >= 55 AND age < 75", "old": "age >= 75"}
+    with browser(width=390) as page:
+        page.goto(f"{network.console}new")
+        page.get_by_role("link", name="Screen groups that you define").click()
+        page.get_by_label("Title").fill("Old against the rest")
+        page.get_by_label("Outcome", exact=True).fill("readmitted")
+        page.get_by_label("Yes or no").check()
+        tick(page, "Adjust for", "payer")
+        press(page, "Submit now")
+        assert "Add two or more" in page.inner_text("#arms")
+        for name, condition in arms.items():
+            entry = page.locator("#arms details.entry").last
+            entry.get_by_label("Name").fill(name)
+            entry.get_by_label("Condition").fill(condition)
+            press(page, "Add")
+        assert page.evaluate("document.documentElement.scrollWidth") == 390
+        asked = written(page)
+        count(page)
+        pairs = [f"{first} vs {second}" for first, second in combinations(arms, 2)]
+        assert page.locator("#comparison-1 tbody a").all_inner_texts() == pairs
+        press(page, "Submit the study")
+        at_rest(page)
+        assert page.locator("#screen thead span").all_inner_texts() == pairs
+
+        press(page, "Start from this screen", "link")
+        again = written(page)
+        assert again == asked and [*again["arms"].items()] == [*arms.items()]
+        page.locator("#arms summary").nth(2).click()
+        page.fill("[name='arms.2.value']", "age >= 80")
+        press(page, "Submit now")
+        assert "You changed what “old” means" in page.get_by_role("alert").inner_text()
+        with page.expect_navigation():
+            page.locator("[value='remove arms arms.2.']").click()
+        assert "“Old against the rest” was cleared" in page.get_by_role("alert").inner_text()
+
+
+def test_a_screen_of_values_outlasts_a_reload_and_back(network):
+    with browser() as page:
+        page.goto(f"{network.console}new")
+        page.get_by_role("link", name="Screen the values of a column").click()
+        page.get_by_label("Treatment column").fill("payer")
+        page.get_by_label("Values to compare").fill("private")
+        page.get_by_label("Outcome", exact=True).fill("readmitted")
+        page.get_by_label("Yes or no").check()
+        tick(page, "Adjust for", "age")
+        count(page)
+        assert "must have 2 to 32" in page.inner_text("#arms")
+        page.get_by_label("Values to compare").fill("private\nmedicare")
+        page.reload()
+        count(page)
+        page.go_back()
+        press(page, "Submit now")
+        (member,) = network.client.series.wait(id_on(page), progress=False).status.members
+        assert (member.name, member.state) == ("private vs medicare", "published")
+
+
+def test_a_series_that_a_program_sent_with_nulls_opens_in_the_form(network):
+    series = STUDY | {"cohort": "age > 50", "coverage": None, "variants": {"all": {"cohort": None}}}
+    with browser(statuses=[404]) as page:
+        page.goto(f"{network.console}new?id={network.client.series.submit(series, dry_run=True).id}")
+        assert parse_series(written(page)) == parse_series(series)
+        page.goto(f"{network.console}new?id=series-unknown")
+        assert "Start from one of its studies" in page.inner_text("main")
 
 
 def test_a_kind_of_patient_is_asked_for_the_columns_behind_a_subgroups_arithmetic(network):
@@ -218,7 +282,7 @@ def test_a_kind_of_patient_is_asked_for_the_columns_behind_a_subgroups_arithmeti
 
 def empty_count(page, network):
     upload(page, network.console, **{"s.toml": tomli_w.dumps(STUDY | {"cohort": "age > 200"}).encode()})
-    press(page, "Count the patients")
+    count(page)
     page.get_by_role("alert").first.wait_for()
 
 
@@ -281,9 +345,8 @@ def test_only_the_owner_in_her_own_console_can_end_or_export_a_study(tmp_path):
         assert not client.call(routes.EXPORTS, study=published).exports
 
         for study, action in ((pending, "Cancel"), (published, "Close")):
-            page.goto(f"{address}study?id={study}")
-            page.get_by_role("link", name=f"{action}…").click()
-            press(page, f"{action} this study")
+            link = another_tab(page, f"{address}study?id={study}").get_by_role("link", name=f"{action}…")
+            press(another_tab(page, address + link.get_attribute("href")), f"{action} this study")
         assert client.show(pending).state == "cancelled" and client.show(published).status.closed
 
 
@@ -316,12 +379,11 @@ def test_an_outage_is_explained_and_loses_nothing_that_was_typed(tmp_path):
         assert "Studies and results are safe" in page.inner_text("main")
         network.restart("coordinator-1")
         page.get_by_text("Sites online").wait_for()
-        press(page, "New study", "link")
+        page = another_tab(page, f"{address}new")
         press(page, "Typed in an outage", "link")
         form = page.url
         press(page, "Submit now")
         network.client.cancel(id_on(page))
         for _ in range(2):
-            page.goto(form)
-            press(page, "Submit now")
+            press(another_tab(page, form), "Submit now")
         assert sorted(study.state for study in network.client.studies()) == ["cancelled", "pending"]

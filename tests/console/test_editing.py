@@ -1,7 +1,6 @@
 """In a browser, the study that leaves the form is the one that was entered, under true names."""
 
 import json
-import tomllib
 
 import pytest
 from playwright.sync_api import expect
@@ -10,8 +9,8 @@ from fedeffect.client import Client
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
 from fedeffect.synth import omop
-from tests.console.browser import browser, console
-from tests.console.test_acting import choose, download, id_on, press
+from tests.console.browser import at_rest, browser, console
+from tests.console.test_acting import choose, count, id_on, press, written
 from tests.data.omop import test_atlas as atlas
 from tests.end_to_end.network import PATIENCE_S
 from tests.faults.running import Running
@@ -44,17 +43,36 @@ def page(network):
         yield page
 
 
-def written(page):
-    page.evaluate("document.querySelectorAll('details.card').forEach(each => each.open = true)")
-    return tomllib.loads(download(page, "Save as a file").read_text())
-
-
 def test_another_comparator_goes_by_its_own_name(page):
     assert "Bravozide" in page.inner_text("[id='new_users.comparator'] .choices small")
     choose(page, "Comparator", "carlozide", "Use instead: Carlozide")
     assert "“Bravozide” was cleared" in page.get_by_role("alert").inner_text()
     study = written(page)
     assert study["labels"] == {"treated": "Alfazide"} and "bravozide" not in str(study).lower()
+
+
+def test_a_screen_of_drugs_is_defined_counted_run_and_started_from(page):
+    press(page, "New study", "link")
+    page.get_by_role("link", name="Screen several drugs").click()
+    page.get_by_label("Title").fill("Is carlozide safer?")
+    for drug in ("Carlozide", "Alfazide", "Bravozide"):
+        choose(page, "Drugs", drug, f"Add: {drug}")
+    choose(page, "Outcome", "heart failure", "Choose: Heart failure")
+    asked = written(page)
+    count(page)
+    pairs = ["carlozide vs alfazide", "carlozide vs bravozide", "alfazide vs bravozide"]
+    assert page.locator("#comparison-1 tbody a").all_inner_texts() == pairs
+    press(page, "Submit the study")
+    at_rest(page)
+    assert page.locator("#screen thead span").all_inner_texts() == pairs
+
+    press(page, "Start from this screen", "link")
+    assert written(page) == asked
+    page.locator("[name='new_users.arms'][value=carlozide]").uncheck()
+    press(page, "Submit now")
+    assert "“Is carlozide safer?” was cleared" in page.get_by_role("alert").inner_text()
+    fewer = written(page)
+    assert fewer["new_users"] == {"arms": ["alfazide", "bravozide"]} and "carlozide" not in fewer["concepts"]
 
 
 def test_a_widened_set_is_named_for_all_of_it_and_changes_no_criterion(page):
@@ -102,7 +120,7 @@ def test_a_mistyped_name_loses_no_concept_set(page, network):
 
 def test_back_keeps_what_was_typed(page):
     page.fill("[name=cohort]", "age >= 18")
-    press(page, "Sites", "link")
+    press(page, "Columns", "link")
     page.go_back()
     expect(page.locator("[name=cohort]")).to_have_value("age >= 18", timeout=30_000)
 
@@ -123,7 +141,7 @@ def test_back_after_a_count_shows_and_runs_the_study_that_was_counted(page, netw
     unfolded(page).locator("[name=modifiers]").last.check()
     page.locator("[name='sites.exclude']").last.check()
     asked = ticked(page)
-    press(page, "Count the patients")
+    count(page)
     counted = network.client.definition(id_on(page))
     page.go_back()
     assert ticked(page) == asked
@@ -138,7 +156,7 @@ def test_reload_keeps_what_was_typed(page):
         asked = ticked(page)
         page.reload()
         assert page.input_value("[name=cohort]") == f"age >= {age}" and ticked(page) == asked
-        press(page, "Count the patients")
+        count(page)
         press(page, "Change the study", "link")
 
 
@@ -155,7 +173,7 @@ def test_reload_keeps_what_was_typed(page):
 def test_a_title_goes_when_what_it_says_changes(page, title, control, value, is_cleared):
     unfolded(page).fill("[name=title]", title)
     page.fill("[name=cohort]", "age >= 65")
-    press(page, "Count the patients")
+    count(page)
     press(page, "Change the study", "link")
     unfolded(page).fill(f"[name='{control}']", value)
     press(page, "Count the patients")
@@ -164,7 +182,7 @@ def test_a_title_goes_when_what_it_says_changes(page, title, control, value, is_
 
 def test_a_typed_title_goes_with_the_drug_that_it_names(page):
     page.fill("[name=title]", "Is bravozide safer?")
-    press(page, "Count the patients")
+    count(page)
     press(page, "Change the study", "link")
     choose(page, "Comparator", "carlozide", "Use instead: Carlozide")
     assert "title" not in written(page)
@@ -205,7 +223,7 @@ def test_a_pasted_atlas_cohort_is_the_study_that_python_submits_and_the_report_s
     page.fill(f"[name='{prefix}atlas']", json.dumps(cohort, indent=2))
     press(page, "Count the patients")
     assert "You changed what “heart_failure” includes" in page.get_by_role("alert").inner_text()
-    press(page, "Count the patients")
+    count(page)
     study = STUDY | {"concepts": STUDY["concepts"] | {"heart_failure": {"atlas": json.dumps(cohort)}}}
     assert network.client.definition(id_on(page)).concepts == parse_study(study).concepts
     press(page, "Change the study", "link")

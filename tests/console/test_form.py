@@ -39,7 +39,26 @@ def manual():
                 yield document
 
 
+DRUGS = OMOP | {"new_users": {"arms": ["bravozide", "alfazide"], "on_treatment": {}}}
+SCREENS = [
+    DRUGS,
+    STUDY | {"arms": [MARKUP, "a, b", "007", "7", "'quoted'", "1.0", "true", "1" * 20]},
+    STUDY | {"arms": [2, -1, 0]},
+    {key: each for key, each in STUDY.items() if key != "treatment"}
+    | {"arms": {MARKUP: "a = 1", "1": "a = 2"}},
+]
+EPISODES = {
+    "low": {"include": [1], "value": "< 15", "unit": 2},
+    "heart_failure": {
+        "of": "low",
+        "with": {"concepts": "low", "days": [-365, -90], "count": 2},
+        "without": {"concepts": "low", "days": [-9, -1]},
+    },
+}
+REFINED = OMOP | {"concepts": OMOP["concepts"] | EPISODES, "cluster": "care_site"}
 STUDIES = [
+    *SCREENS,
+    REFINED,
     *manual(),
     *(tomllib.loads(path.read_text()) for path in sorted(ROOT.glob("examples/*/*.toml"))),
     *(question.document() for question in QUESTIONS.values()),
@@ -76,9 +95,12 @@ def test_a_browser_gives_back_every_study_as_it_was_written(tmp_path):
                 assert to_document(posted, design) == (document, {})
 
 
-@pytest.mark.parametrize("document", [STUDY, SURVIVAL, *(each.document() for each in QUESTIONS.values())])
+@pytest.mark.parametrize(
+    "document", [STUDY, SURVIVAL, *SCREENS, REFINED, *(each.document() for each in QUESTIONS.values())]
+)
 def test_an_ordinary_study_has_a_field_for_every_key(document):
-    assert not to_texts(document, design_in(document))[OTHER_KEYS]
+    texts = to_texts(document, design_in(document))
+    assert not any(text for control, text in texts.items() if control.endswith(OTHER_KEYS))
 
 
 @pytest.mark.parametrize("document", STUDIES)

@@ -114,6 +114,8 @@ SUBMIT_SERIES = Route("submit_series", "POST", "/v1/series", ("analyst",),
 SHOW_SERIES = Route("show_series", "GET", "/v1/series/{series}", _READERS,
                     "The comparison of a series' studies, each at its latest version.", None, Series,
                     ("brief",))
+SERIES_DEFINITION = Route("series_definition", "GET", "/v1/series/{series}/definition", _READERS,
+                          "The series' file as submitted.", None, SeriesFile)
 COLUMNS = Route("columns", "GET", "/v1/columns", _READERS, "The columns that sites offer.", None, Catalogue)
 CONCEPTS = Route("concepts", "GET", "/v1/concepts", _READERS, "The common OMOP concepts that match a search.",
                  None, Concepts, ("search",))

@@ -24,10 +24,13 @@ from fedeffect.console.form.faults import field_at_fault
 from fedeffect.console.form.fields import Texts, without_entry
 from fedeffect.console.form.naming import Naming
 from fedeffect.console.form.page import Draft, form_page
+from fedeffect.study.changes import REMOVED
+from fedeffect.study.meanings import table_in
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import read_document
-from fedeffect.study.series import is_series, parse_series
+from fedeffect.study.series import SECTIONS, check_series, is_series
 from fedeffect.study.writing import as_written
+from fedeffect.wire import routes
 from fedeffect.wire.dial import Rejected, Unreachable
 
 MAX_REVISIONS = 5000  # a judgement: far more than one person makes in a day
@@ -54,11 +57,18 @@ class Defining:
 
     def _start(self, visit: Visit) -> web.Response:
         if "id" in visit.query:
-            document = as_written(self._client.definition(visit.id))
+            document = self._file(visit)
             return self._open(document, values.design_in(document), is_variant="variant" in visit.query)
         if (design := visit.query.get("design", "")) in layout.DESIGNS:
-            return self._open({} if design == "flat" else {"follow_up": {"horizon": 365}}, design)
+            return self._open({} if design in layout.FLAT else {"follow_up": {"horizon": 365}}, design)
         return self._choices()
+
+    def _file(self, visit: Visit) -> values.Document:
+        if not visit.is_series:
+            return as_written(self._client.definition(visit.id))
+        if (file := self._client.call(routes.SERIES_DEFINITION, series=visit.id).file) is None:
+            raise Rejected(404, "The network does not have this series' file. Start from one of its studies.")
+        return _without_nulls(file)
 
     def _choices(self, fault: str = "") -> web.Response:
         has_columns = bool(self._client.columns())
@@ -66,7 +76,7 @@ class Defining:
         designs = {
             name: each
             for name, each in layout.DESIGNS.items()
-            if (has_columns if name == "flat" else has_omop)
+            if (has_columns if name in layout.FLAT else has_omop)
         }
         with self._lock:
             drafts = {id: self._drafts[id] for id in self._unsubmitted.values() if id in self._drafts}
@@ -99,7 +109,8 @@ class Defining:
     def _titles(self, texts: Texts) -> dict[str, str]:
         """The names of the concepts in the question's own sets. Each takes a search."""
         sets = concepts.defined("concepts", texts)
-        held = (sets[texts[key]] for key in concepts.QUESTION_FIELDS if texts.get(key) in sets)
+        names = (name for key in concepts.QUESTION_FIELDS for name in values.lines(texts.get(key, "")))
+        held = (sets[name] for name in names if name in sets)
         ids = {id for prefix in held for id in concepts.included(prefix, texts)[: concepts.MOST_NAMED]}
         return {str(each.id): each.name for id in ids for each in self._client.concepts(id) if each.name}
 
@@ -162,10 +173,13 @@ class Defining:
 
     def _counted(self, visit: Visit) -> web.Response:
         id, _ = self._draft(visit)
-        study = self._client.series.show(visit.id).status.members[0].study if visit.is_series else visit.id
-        shown, definition = self._client.show(study), self._client.definition(study)
+        whole = self._client.call(routes.SHOW_SERIES, series=visit.id) if visit.is_series else None
+        first = whole.members[0].study if whole else visit.id
+        shown, study = self._client.show(first), self._client.definition(first)
         return page(
-            pages.render("study", status=shown.status, totals=shown.totals, study=definition, draft=id)
+            pages.render(
+                "study", status=shown.status, totals=shown.totals, study=study, whole=whole, draft=id
+            )
         )
 
     def _submit_counted(self, visit: Visit) -> web.Response:
@@ -182,7 +196,8 @@ class Defining:
 
     def _queue(self, id: str, document: values.Document, *, dry_run: bool) -> str:
         """Its key follows from the draft's content, so only a changed or cancelled study is queued anew."""
-        content = msgspec.json.encode([_draft_of(id), document, dry_run], order="sorted")
+        order = [*table_in(document, "arms")]  # which decides each pair's target
+        content = msgspec.json.encode([_draft_of(id), document, order, dry_run], order="sorted")
         calls = self._client.series if is_series(document) else self._client
         queued = calls.submit(document, key=hashlib.sha256(content).hexdigest()[:32], dry_run=dry_run)
         while queued.state == "cancelled":
@@ -199,6 +214,17 @@ class Defining:
     def _keep(self, id: str, draft: Draft) -> None:
         with self._lock:
             self._drafts[id] = draft
+
+
+def _without_nulls(table: values.Document, is_change: bool = False) -> values.Document:
+    """A program may have sent them, but TOML has none. In a variant or an outcome, one takes a key away."""
+    kept = {
+        key: REMOVED if each is None else each for key, each in table.items() if is_change or each is not None
+    }
+    return {
+        key: _without_nulls(each, is_change or key in SECTIONS) if isinstance(each, dict) else each
+        for key, each in kept.items()
+    }
 
 
 def _draft_of(revision: str) -> str:
@@ -227,7 +253,7 @@ def _without_retired(document: values.Document, draft: Draft) -> values.Document
     if texts == draft.texts:
         return document
     try:
-        parse_series(document)
+        check_series(document)
     except StudyError:
         return document
     return values.to_document(texts, draft.design)[0]

@@ -20,7 +20,7 @@ SEARCH = "search:"
 DEATH = Concept(id=0, name="Death from any cause", domain="", patients=0, sites=0)
 """Deaths have a table of their own and no concept, but people search for them as for any outcome."""
 
-DRUG_FIELDS = ("new_users.target", "new_users.comparator")
+DRUG_FIELDS = ("new_users.target", "new_users.comparator", "new_users.arms")
 QUESTION_FIELDS = (*DRUG_FIELDS, "entry.event", "entry.treatment", "outcome")
 MOST_NAMED = 3  # of a set's concepts, beside its name
 

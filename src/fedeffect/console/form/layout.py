@@ -15,6 +15,7 @@ DESIGNS = {
         "Compare two drugs",
         "New users of one drug against new users of another, from the hospitals' OMOP tables.",
     ),
+    "drugs": ("Screen several drugs", "Compare every pair of up to 32 drugs, on the same outcomes."),
     "entry": (
         "Treated or not, after an event",
         "Patients treated soon after an admission or a diagnosis, against those who were not.",
@@ -23,7 +24,10 @@ DESIGNS = {
         "Compare two groups in the hospitals' tables",
         "Choose the treatment, the outcome and the covariates from the columns that hospitals offer.",
     ),
+    "levels": ("Screen the values of a column", "Compare every pair of them, on the same outcomes."),
+    "conditions": ("Screen groups that you define", "The same, with a condition for each group."),
 }
+FLAT = ("flat", "levels", "conditions")
 AS_TEXT = "file"
 """In place of a design: a form with no fields, so that every key is edited as TOML."""
 
@@ -53,11 +57,51 @@ _ESTIMAND = Field(
         "overlap": "Patients who might have had either treatment (overlap weights)",
     },
 )
+_ARMS_IN_ORDER = "In each pair, the earlier one is the target, so put the usual comparator last."
+_SCREENED = {
+    "drugs": with_type(
+        _sets("new_users.arms", "Drugs", _ARMS_IN_ORDER, is_required=True),
+        [inspect.type_info(tuple[str, ...])],
+    ),
+    "levels": with_type(
+        Field(
+            "arms",
+            "Values to compare",
+            f"One on each line. Put a number in single quotes if the column holds text. {_ARMS_IN_ORDER}",
+            is_required=True,
+        ),
+        [inspect.type_info(tuple[str | int, ...])],
+    ),
+    "conditions": with_type(
+        Field(
+            "arms",
+            "Groups to compare",
+            f"Each has a name, and a condition such as dose >= 10. {_ARMS_IN_ORDER}",
+            is_required=True,
+            within=(Field("value", "Condition", is_required=True, is_formula=True),),
+        ),
+        [inspect.type_info(dict[str, str])],
+    ),
+}
+"""A screen's arms. They are no key of a study, so their types are given here."""
 _ARMS = {
     "new_users": (
         _sets("new_users.target", "Target drug", "Its first use is day 0.", is_required=True),
         _sets("new_users.comparator", "Comparator", "Another drug for the same illness.", is_required=True),
     ),
+    "flat": (
+        Field(
+            "treatment",
+            "Treatment",
+            "A column of 0 and 1, or a condition such as drug = 'heparin'.",
+            is_required=True,
+            is_formula=True,
+            among="columns",
+        ),
+    ),
+    "drugs": (_SCREENED["drugs"],),
+    "levels": (_column("treatment", "Treatment column", is_required=True), _SCREENED["levels"]),
+    "conditions": (_SCREENED["conditions"],),
     "entry": (
         _sets("entry.event", "Entry event", "Its start is day 0.", is_required=True),
         _sets("entry.treatment", "Treatment", is_required=True),
@@ -96,14 +140,6 @@ _FLAT_FOLLOW_UP = (
 _OUTCOME_TYPES = {"binary": "Yes or no", "continuous": "A number", "survival": "Time to an event"}
 _BOUNDS = Field("outcome_bounds", "Bounds on an outcome that is a number", "Such as 0 to 30.")
 _FLAT_QUESTION = (
-    Field(
-        "treatment",
-        "Treatment",
-        "A column of 0 and 1, or a condition such as drug = 'heparin'.",
-        is_required=True,
-        is_formula=True,
-        among="columns",
-    ),
     _column("outcome", "Outcome", "A column, or a condition.", is_required=True),
     Field(
         "outcome_type",
@@ -149,6 +185,11 @@ _CONCEPTS = Field(
             "In days. With 0, transfers make one stay.",
         ),
         Field("min_days", "Only episodes that last at least", "In days."),
+        Field("with.concepts", "Only with an episode of this set nearby", "As for a confirmed diagnosis."),
+        Field("with.days", "That episode starts on these days", "From this one's first, such as 1 to 365."),
+        Field("with.count", "Least number of such episodes"),
+        Field("without.concepts", "Only without an episode of this set nearby"),
+        Field("without.days", "No such episode starts on these days", "Such as -365 to -1."),
         Field("next", "Or: the next episode of the entry event's set", "Its name, as for a readmission."),
         Field(
             "death", "Death counts too", labels={"false": "No", "true": "Yes", "during": "During that set"}
@@ -234,12 +275,17 @@ def sections(design: str) -> tuple[Section, ...]:
     if design == AS_TEXT:
         return ()
     scope = [inspect.type_info(Study)]
-    listed = _flat() if design == "flat" else _omop(design)
+
+    def with_its_type(field: Field) -> Field:
+        return field if field is _SCREENED.get(design) else typed(field, scope)
+
+    listed = _flat(design) if design in FLAT else _omop(design)
     listed.append(Section("Other designs", every_field(), is_folded=True))
-    wording = (*_LABELS, *_UNITS) if design == "flat" else _LABELS
+    labels = _LABELS[-1:] if design in _SCREENED else _LABELS  # a screen's arms go by their own names
+    wording = (*labels, *_UNITS) if design in FLAT else labels
     listed.append(Section("The report's wording", wording, is_folded=True))
     listed.append(Section("Hospitals", (_COVERAGE, _WITHOUT_SITES), is_folded=True))
-    found = [each._replace(fields=tuple(typed(field, scope) for field in each.fields)) for each in listed]
+    found = [each._replace(fields=tuple(map(with_its_type, each.fields))) for each in listed]
     return (*found, Section("Variants", (_variants(design),), is_folded=True))
 
 
@@ -247,7 +293,7 @@ def fields_of(design: str) -> list[Field]:
     return [field for section in sections(design) for field in section.fields]
 
 
-def _flat() -> list[Section]:
+def _flat(design: str) -> list[Section]:
     criteria = "Such as age >= 18 AND payer <> 'self'. Left blank, every row is studied."
     patients = (
         Field("cohort", "Eligibility criteria", criteria, is_formula=True),
@@ -270,7 +316,7 @@ def _flat() -> list[Section]:
     )
     modifiers = _column("modifiers", "Effect modifiers", f"Each must be a covariate. {_MODIFIERS}")
     return [
-        Section("The question", (_TITLE, *_FLAT_QUESTION)),
+        Section("The question", (_TITLE, *_ARMS[design], *_FLAT_QUESTION)),
         Section("The patients", patients),
         Section("More outcomes", outcomes, is_folded=True),
         Section("Subgroups and effect modifiers", (_SUBGROUPS, modifiers), is_folded=True),
@@ -285,6 +331,7 @@ def _omop(design: str) -> list[Section]:
         _sets("outcome", "Outcome", "Patients who have had it before are left out.", is_required=True),
         Field("follow_up.horizon", "Days of follow-up", is_required=True, unless="measures"),
     )
+    design = "entry" if design == "entry" else "new_users"
     criteria = "Such as age >= 18 AND sex = 'female'. Search to require or exclude a history of something."
     patients = (
         Field("cohort", "Eligibility criteria", criteria, is_formula=True, has_search=True),
@@ -318,6 +365,7 @@ def _omop(design: str) -> list[Section]:
             "If blank: the year and month before, and day 0 without its drugs, procedures and devices.",
         ),
         _TRIM,
+        Field("cluster", "Cluster", "Write care_site if treatment is decided for whole wards or practices."),
     )
     modifiers = Field("modifiers", "Effect modifiers", _MODIFIERS, among="baseline", has_search=True)
     return [
@@ -333,7 +381,7 @@ def _omop(design: str) -> list[Section]:
 
 
 def _variants(design: str) -> Field:
-    offered: Among = "columns" if design == "flat" else "history"
+    offered: Among = "columns" if design in FLAT else "history"
     changes = [
         Field("restrict", "Only patients with", "A condition, such as age >= 65.", is_formula=True),
         Field("follow_up.horizon", "Another horizon", "The length of follow-up."),
@@ -343,7 +391,7 @@ def _variants(design: str) -> Field:
         Field("drop_covariates", "Drop these covariates", among="adjusted"),
         Field(_WITHOUT_SITES.key, "Also leave out these hospitals", among="sites", adds_to_main=True),
     ]
-    if design == "new_users":
+    if design in ("new_users", "drugs"):
         changes.append(Field(_ON_TREATMENT.key, _ON_TREATMENT.label))
     hint = "A variant is the study with a change. All are run, and compared in one forest plot."
     keys = inspect.UnionType((inspect.type_info(Study), inspect.type_info(Edits)))

@@ -43,6 +43,8 @@ class Naming:
                 yield "title"
         if any(_words(title) & _lost(self.document.get(key), document.get(key)) for key in _DEFINING):
             yield "title"
+        if _words(title) & _lost(_arms(self.document), _arms(document)):
+            yield "title"
         before, now = (table_in(each, "follow_up").get("horizon") for each in (self.document, document))
         if is_as_it_was and before != now and _PERIOD.search(title) and not _words(title) & _words(now):
             yield "title"
@@ -56,12 +58,12 @@ class Naming:
                     f"{prefix}name",
                     f"You changed what “{name}” includes. Rename it, unless that still fits.",
                 )
-        for table in ("subgroups", "derived", "lookbacks", "measures"):
+        for table in ("subgroups", "arms", "derived", "lookbacks", "measures"):
             before, now = table_in(self.document, table), table_in(document, table)
             for name, prefix in concepts.defined(table, texts).items():
                 was, becomes = before.get(name), now.get(name)
                 is_changed = was and "".join(str(was).split()) != "".join(str(becomes).split())
-                if is_changed and (table == "subgroups" or _words(name) & _lost(was, becomes)):
+                if is_changed and (table in ("subgroups", "arms") or _words(name) & _lost(was, becomes)):
                     yield (
                         f"{prefix}name",
                         f"You changed what “{name}” means. Rename it, unless that still fits.",
@@ -81,6 +83,12 @@ def _lost(before: object, now: object) -> set[str]:
     if isinstance(before, dict) and isinstance(now, dict):
         return set().union(*(_lost(value, now.get(key)) for key, value in before.items()))
     return _words(before) - _words(now)
+
+
+def _arms(document: Document) -> object:
+    """The names of a flat screen's arms, with any conditions."""
+    arms = document.get("arms")
+    return [*arms.items()] if isinstance(arms, dict) else arms
 
 
 def _says(title: str, name: object) -> bool:

@@ -35,9 +35,11 @@ class Draft:
         own = [name for table in ("lookbacks", "derived") for name in concepts.defined(table, self.texts)]
         optional = [*GROUPS, charlson.NAME]
         covariates = values.lines(self.texts.get("covariates", ""))
+        measures = [*concepts.defined("measures", self.texts)]
+        of_measures = [*concepts.defined("derived", self.texts)] if measures else []
         return {
             "columns": [*(column.name for column in self.columns), *own],
-            "sets": [*concepts.unused(self.texts), *concepts.defined("measures", self.texts)],
+            "sets": [*concepts.unused(self.texts), *measures, *of_measures],
             "history": [*concepts.unused(self.texts), *own, *optional, CARE_SITE],
             "baseline": [*dict.fromkeys([*DEMOGRAPHICS, *covariates, *own, *optional])],
             "adjusted": covariates,

@@ -35,7 +35,13 @@ _READERS: dict[type, tuple[Callable[[str], Any], str]] = {
 
 
 def design_in(document: Document) -> str:
-    return next((design for design in ("new_users", "entry") if design in document), "flat")
+    if "new_users" in document:
+        return "drugs" if is_screen(document) else "new_users"
+    if "entry" in document:
+        return "entry"
+    if is_screen(document):
+        return "conditions" if isinstance(document["arms"], dict) else "levels"
+    return "flat"
 
 
 def to_texts(document: Document, design: str) -> Texts:
@@ -51,7 +57,7 @@ def to_document(texts: Texts, design: str, *, is_whole: bool = True) -> tuple[Do
         document = _other_keys(texts, "")
     except ValueError as error:
         return {}, {OTHER_KEYS: str(error)}
-    reader = _Reader(texts, is_whole and not is_screen(document))  # a screen's arms stand in for some fields
+    reader = _Reader(texts, is_whole)
     reader.read(fields_of(design), document, "")
     return document, reader.faults
 
@@ -63,10 +69,12 @@ def lines(text: str) -> list[str]:
 def as_text(value: Any, kind: inspect.Type) -> str:
     match kind, value:
         case inspect.VarTupleType(item_type=item), list() | tuple():
-            separator = "\n" if isinstance(item, inspect.StrType) else ", "
+            separator = "\n" if isinstance(item, inspect.StrType | inspect.UnionType) else ", "
             return separator.join(as_text(each, item) for each in value)
         case inspect.TupleType(item_types=items), list() | tuple():
             return " to ".join(as_text(each, items[0]) for each in value)
+        case inspect.UnionType(types=[inspect.StrType(), inspect.IntType()]), str():
+            return value if _level(value) == value else f"'{value}'"
         case _, bool():
             return str(value).lower()
         case _, float():
@@ -87,6 +95,8 @@ def _as_value(text: str, kind: inspect.Type) -> Any:
             return text
         case inspect.VarTupleType(item_type=inspect.StrType()):
             return lines(text)
+        case inspect.VarTupleType(item_type=inspect.UnionType()):
+            return list(map(_level, lines(text)))
         case inspect.VarTupleType(item_type=item):
             parts = re.split(r"[,\s]" if isinstance(item, inspect.IntType) else ",", text)
             return [_as_value(part, item) for part in parts if part.strip()]
@@ -101,6 +111,13 @@ def _as_value(text: str, kind: inspect.Type) -> Any:
         return read(text.strip())
     except ValueError:
         raise ValueError(f"“{text.strip()[:100]}” is not {expected}.") from None
+
+
+def _level(line: str) -> str | int:
+    """A value of a column. It is text unless it is a plain whole number, so 007 keeps its zeros."""
+    if quoted := re.fullmatch("'(.*)'", line):
+        return quoted[1]
+    return int(line) if re.fullmatch("0|-?[1-9][0-9]{0,14}", line) else line
 
 
 def _value(field: Field, text: str, texts: Texts) -> Any:
@@ -176,6 +193,8 @@ class _Reader:
         *parents, last = field.key.split(".")
         if field.kind == "table":
             self._read_table(field, document)
+            if field.is_required and self._is_whole and not _at(document, field.key):
+                raise ValueError("Add two or more.")
         elif not text.strip():
             other = field.unless
             is_replaced = other and (

@@ -108,7 +108,8 @@ class SeriesService:
             await self._check(owner, members)
             if len(value := records.encode(listed)) > MAX_VALUE_BYTES:
                 raise Denied(413, f"The series is larger than the limit of {MAX_VALUE_BYTES >> 10} KiB.")
-            if len(whole := records.encode(replace(listed, file=submission.study))) <= MAX_VALUE_BYTES:
+            # Its keys are not sorted, since the order of [arms] decides each pair's target.
+            if len(whole := msgspec.json.encode(replace(listed, file=submission.study))) <= MAX_VALUE_BYTES:
                 value = whole
             value = await self._components.ledger.create(SERIES + id, value)
         stored = msgspec.json.decode(value, type=_Listed)

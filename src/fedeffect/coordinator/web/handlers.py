@@ -78,6 +78,7 @@ class Handlers:
             routes.SHOW_SERIES: lambda call: self._series.show(
                 call.request.match_info["series"], call.query("brief", False)
             ),
+            routes.SERIES_DEFINITION: lambda call: self._series.file(call.request.match_info["series"]),
             routes.LIST: self._list,
             routes.DEFINITION: self._definition,
             routes.ESTIMATE: self._estimate,
