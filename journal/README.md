@@ -173,6 +173,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [series](series.md) | What can a study's variants share, and what do twenty cost? |
 | [console](console.md) | How does a browser get in, and why do the pages have no script? |
 | [console-without-script](console-without-script.md) | How do pages with no script print, search and tell of a newer version? |
+| [screens-in-the-form](screens-in-the-form.md) | How does the form define a screen, and start from an earlier one? |
 | [synthetic-worlds](synthetic-worlds.md) | What makes a benchmark that the estimator can fail? |
 | [outside-check](outside-check.md) | How are the promises checked from clients' records alone? |
 | [check-of-streams-and-designs](check-of-streams-and-designs.md) | What did an outside check of streams, the store and the new designs find? |
