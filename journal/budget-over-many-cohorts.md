@@ -35,7 +35,7 @@ protocols, beside dozens of studies that include her. That is a campaign of coho
 | Stop using a patient whose own budget is spent | It is her absence that singles her out |
 | Raise the site's noise when it would otherwise hold | A total takes its noisiest site's scale, so every interval in the batch widens |
 | Make half of the noise's variance the same for every study of one cohort | The most promising. Repeats would then add up to twice one study, however many. It needs such draws in the sealed protocol |
-| In a large study, let the noise on counts grow with their sampling error | It helps the brief's network and no small one, and counts would no longer be good to three patients |
+| In a large study, let the noise on counts grow with their sampling error | It helps a network of large hospitals and no small one, and counts would no longer be good to three patients |
 
 The replay overstates the holds in a large network, whose studies cost less. We did not measure by how much.
 

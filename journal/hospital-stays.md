@@ -1,6 +1,6 @@
 # Hospital stays: transfers, discharge and readmission
 
-How is the brief's own question, early anticoagulation and 90-day readmission, asked of OMOP tables?
+How is the project's first question, early anticoagulation and 90-day readmission, asked of OMOP tables?
 
 ## The problem
 

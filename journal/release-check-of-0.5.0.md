@@ -1,6 +1,6 @@
 # The check of release 0.5.0
 
-Does the release keep its promises while nodes fail under load? A model that wrote none of the code, and did not read it, listed the promises of the brief and the manual.
+Does the release keep its promises while nodes fail under load? A model that wrote none of the code, and did not read it, listed the promises of the project's goals and its manual.
 It then ran two checks, once each and side by side, at commit `c73a6743`. They shared 32 AMD EPYC cores with other work, at a load average of 45 to 70, so their timings say little.
 
 | Check | Studies | Result |

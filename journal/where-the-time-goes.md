@@ -128,7 +128,7 @@ So a cold study computes a quarter less and takes as long, since it keeps only 1
 
 ## The screen and the flat week
 
-Two of the round's goals have never been run at full size. Where does the time go in a screen of 231 pairs by 130 outcomes, at 40 hospitals and 60M patients: in the links, the largest site or the coordinators?
+Two of the goals for 0.7.0 have never been run at full size. Where does the time go in a screen of 231 pairs by 130 outcomes, at 40 hospitals and 60M patients: in the links, the largest site or the coordinators?
 And does the flat week's tail, which was 483 s in 0.5.0, survive the new scheduler? Neither fits one machine, for the reasons above. The first needs the OMOP network of 14 machines, and the second that of 12. Half an hour of each should show the bottleneck.
 
 This is commit `a756f3ee`, one run of each. We stopped the screen after 14 minutes, with 25 of its pairs and both of the other analysts' studies published. The flat week had its first 25 minutes of arrivals, with three sites down, two slow and a coordinator killed.
@@ -156,7 +156,7 @@ This is commit `a756f3ee`, one run of each. We stopped the screen after 14 minut
 
 ## The figures of 0.7.0
 
-The store, the sites' queues, the streams and the closing of rounds have all changed since those runs. Which of the round's goals for separate machines are now met, over whole hours, and where has the bottleneck gone?
+The store, the sites' queues, the streams and the closing of rounds have all changed since those runs. Which of that release's goals for separate machines are now met, over whole hours, and where has the bottleneck gone?
 That needs the same networks: 14 machines for the OMOP hour, 14 for the screen, 12 for the flat week, and 20 or 22 for 1,000 sites with three or five coordinators.
 
 The first three columns are commit `e3d20145`, and the others `d52b505d`. Each is one run. A loop of Python took from 3.2 to 10.0 ms on the machines, and one coordinator lost a sixth of its processor's time to its host when we looked.

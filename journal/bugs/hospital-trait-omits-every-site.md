@@ -1,6 +1,6 @@
 # A modifier that is constant within each site was said to leave out every site
 
-**Found by** a model that reviewed the round's fixes, as a lead.
+**Found by** a model that reviewed recent fixes, as a lead.
 
 **How it showed.** A hospital's own trait, such as its region, got a curve, yet `omissions` listed every site for it.
 

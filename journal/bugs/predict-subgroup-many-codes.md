@@ -1,6 +1,6 @@
 # `predict` gave no effect to patients with a rare code, or a later date, in a subgroup's column
 
-Found by a model tester of this round's fixes, with `predict_subgroup_many_codes`. The fix for [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) caused it.
+Found by a model tester of recent fixes, with `predict_subgroup_many_codes`. The fix for [predict-subgroup-unseen-value](predict-subgroup-unseen-value.md) caused it.
 
 - **How it showed.** With the subgroup `dx LIKE 'I5%'` on 2,000 codes, 43% of the study's own patients got `null`. With `admitted >= '2021-01-01'`, so did everyone admitted after the study.
 - **Cause.** A subgroup's column was held to a modifier's levels and range. [The fix for derived columns](predict-derived-source-unchecked.md) had the right rules, but left these beside them.

@@ -21,7 +21,7 @@ from fedeffect.local import inprocess
 from fedeffect.messages.request import header_of
 
 HERE = Path(__file__).parent
-DATA = Path("../shared/data")
+DATA = Path("public-data")  # the folder that holds the public data sets
 ROUNDS, ORACLES, KEPT = [], [], {}
 VARIANTS = json.loads(os.environ.get("VARIANTS", '{"": {}}'))
 

@@ -1,11 +1,12 @@
 """OHDSI's teaching data, where a copy lies beside the repository."""
 
 import zipfile
-from pathlib import Path
 
 import pytest
 
-ARCHIVE = Path(__file__).parents[4] / "shared/data/eunomia/GiBleed_5.3.zip"
+from tests.machine import PUBLIC_DATA
+
+ARCHIVE = PUBLIC_DATA / "eunomia/GiBleed_5.3.zip"
 
 GI_BLEED = {
     "outcome": "gi_bleed",
@@ -35,7 +36,7 @@ RATIO_IN_EVERYONE = 1.177
 
 def unpacked(folder):
     if not ARCHIVE.exists():
-        pytest.skip("Eunomia is not in ../shared/data")
+        pytest.skip(f"Eunomia is not in {PUBLIC_DATA}")
     with zipfile.ZipFile(ARCHIVE) as archive:
         archive.extractall(folder)
     return folder / "GiBleed_5.3"
