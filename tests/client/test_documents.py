@@ -1,5 +1,7 @@
 """A study that is built in a notebook holds NumPy's and pandas' values."""
 
+import json
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -9,6 +11,7 @@ import pytest
 
 from fedeffect.client import Client, StudyError
 from fedeffect.client.series import SeriesCalls
+from tests.data.omop import records as cdm
 
 STUDY = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "covariates": ["age", "sex"]}
 
@@ -56,3 +59,13 @@ def test_numpy_values_make_the_same_study(submit, key, given, plain):
 def test_a_value_that_no_study_can_hold_is_refused_by_its_key(submit, value):
     with pytest.raises(StudyError, match="seed"):
         submit(STUDY | {"seed": value})
+
+
+@pytest.mark.parametrize("submit", [as_study, as_series])
+@pytest.mark.parametrize(("name", "encoding"), [("bleed.json", "utf-8"), (Path("bleed.json"), "utf-16")])
+def test_a_concept_set_may_be_a_file_as_in_a_study_file(submit, name, encoding, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    export = {"items": [{"concept": {"CONCEPT_ID": 777}, "includeDescendants": True}]}
+    Path(name).write_text(json.dumps(export), encoding=encoding)
+    [submission] = sent(submit, cdm.study(concepts={"bleed": name}))
+    assert json.loads(submission)["study"]["concepts"]["bleed"] == {"include": [777]}

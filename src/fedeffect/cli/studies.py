@@ -164,7 +164,8 @@ def export(study: str, home: Path, out: Path, version: int | None) -> None:
         else:
             client.export(study, out, version=version)
             written = [out]
-    note(f"Wrote {some_of(map(str, written), 3)}. `fedeffect audit` recomputes a bundle, on any machine.")
+    hint = "" if names_a_table(out) else " `fedeffect audit` recomputes a bundle, on any machine."
+    note(f"Wrote {some_of(map(str, written), 3)}.{hint}")
 
 
 @click.command()

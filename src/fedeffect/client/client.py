@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeAlias
 import msgspec
 
 from fedeffect.client.connection import Connection
-from fedeffect.client.documents import as_document
+from fedeffect.client.documents import document_of
 from fedeffect.client.result import Result
 from fedeffect.client.series import SeriesCalls
 from fedeffect.identity.home import Home
@@ -118,12 +118,9 @@ class Client:
             >>> queued = client.submit("study.toml", key="first-look")
             >>> result = client.wait(queued)
         """
-        from fedeffect.study.parse import parse_study, read_study
+        from fedeffect.study.parse import parse_study
 
-        if isinstance(study, str | PathLike):
-            checked = read_study(Path(study).expanduser())
-        else:
-            checked = parse_study(as_document(study))
+        checked = parse_study(document_of(study))
         submission = study_api.Submission(
             key=secrets.token_hex(16) if key is None else key,
             study=msgspec.to_builtins(checked),

@@ -15,7 +15,7 @@ import msgspec
 
 from fedeffect.client import series_table
 from fedeffect.client.connection import Connection
-from fedeffect.client.documents import as_document
+from fedeffect.client.documents import document_of
 from fedeffect.client.result import Result, framed, notebook_module
 from fedeffect.study.spelling import unknown
 from fedeffect.support.disk import write_text
@@ -143,11 +143,9 @@ class SeriesCalls:
 
     def submit(self, series: SeriesLike, *, key: str | None = None, dry_run: bool = False) -> SeriesResult:
         """Queue every study. Repeating a `key` queues only the studies that the earlier call did not."""
-        from fedeffect.study.parse import read_document
         from fedeffect.study.series import check_series
 
-        is_file = isinstance(series, str | PathLike)
-        document = read_document(Path(series).expanduser()) if is_file else as_document(series)  # type: ignore[arg-type]
+        document = document_of(series)
         check_series(document)
         key = secrets.token_hex(16) if key is None else key
         submission = study_api.Submission(key=key, study=document, dry_run=dry_run)

@@ -234,3 +234,10 @@ def test_points_that_may_mark_thousands_need_the_decimal_mark(tmp_path, database
 def test_an_empty_row_is_no_record_and_a_blank_concept_is_unmapped(tmp_path, database):
     rows = ["1;30;2000-01-01;", ";;;", "2;;2000-01-01;7"]
     assert stored_measurements(tmp_path, database, rows) == [(0, 7), (30, None)]
+
+
+def test_a_file_in_utf_16_is_named_as_such(database, tmp_path):
+    file = database.write(tmp_path / "cdm", as_csv=True) / "person.csv"
+    file.write_text(file.read_text(), encoding="utf-16")
+    with pytest.raises(TableError, match="set `encoding`"):
+        compiled(file.parent, tmp_path)

@@ -46,6 +46,8 @@ def read_cells(
     lines = list(
         itertools.islice(all_lines(), 2 if is_bare else headers.SAMPLE_ROWS + (source.skip_lines or 0))
     )
+    if lines and lines[0].startswith("\ufffd\ufffd") and "\0" in lines[0]:  # UTF-16, with its mark
+        raise _not_text(path, source)
     separator = source.separator or max(
         _SEPARATORS, key=lambda each: (_names_in(lines, each, expected), _usual_width(lines, each))
     )

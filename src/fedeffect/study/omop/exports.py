@@ -1,5 +1,6 @@
 """Reads the concept sets and cohort definitions that ATLAS has exported, on the analyst's own machine."""
 
+import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -40,8 +41,8 @@ def _with_sets(
 
 def read_export(path: Path) -> ConceptSet:
     try:
-        return parse_export(
-            path.read_text(encoding="utf-8-sig", errors="replace"), f"in {path}"
-        )  # only names suffer
+        content = path.read_bytes()
     except OSError as error:
         raise StudyError(f"Cannot read the concept set {path}: {error.strerror}.") from None
+    text = content.decode(json.detect_encoding(content), "replace")  # only names suffer
+    return parse_export(text, f"in {path}")
