@@ -24,6 +24,21 @@ def test_a_sites_profiles_follow_a_bend_that_is_its_own():
     assert coverage(finished, {"age": np.linspace(-2, 2, 41)}, bend, "site_0") > 0.8
 
 
+@known("W22: a site's own sums hold no product of two modifiers")
+def test_a_sites_profiles_follow_an_interaction_that_is_its_own():
+    def product(columns):
+        return columns["age"] * columns["x"]
+
+    def further(random, rows, at):
+        return {"at": np.full(rows, at), "x": random.normal(size=rows)}
+
+    names = ["age", "x"]
+    sites = network([6000] * 6, further, lambda columns: product(columns) * (columns["at"] == 0))
+    finished = run(sites, covariates=names, modifiers=names, features=None)
+    profiles = dict(zip(names, np.random.default_rng(0).uniform(-1.5, 1.5, (2, 100)), strict=True))
+    assert coverage(finished, profiles, product, "site_0") > 0.8
+
+
 @known("W46: no allowance is made for a ripple in four modifiers")
 def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
     names = ["age", "x", "y", "z"]

@@ -203,6 +203,14 @@ def test_stray_quotes_swallow_no_records(tmp_path, folder, database):
         cdm.compiled(folder, tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=Unreadable, reason="R26: it is taken for a row that a quote took in")
+def test_a_quoted_note_s_second_line_may_look_like_a_row(tmp_path, folder, database, clean):
+    frame = database.table(CONDITIONS).to_pandas().assign(note="x")
+    frame.loc[10, "note"] = "Doses:\n" + ",".join(["10"] * len(frame.columns))
+    frame.to_csv(folder / f"{CONDITIONS}.csv", index=False)
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).version == clean.version
+
+
 def test_the_source_s_settings_say_how_values_are_written(tmp_path, database, clean):
     folder = database.write(tmp_path / "cdm")
     (folder / "measurement.parquet").unlink()
