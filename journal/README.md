@@ -181,6 +181,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [changed-tests](changed-tests.md) | Which tests were weakened between releases? |
 | [two-false-alarms](two-false-alarms.md) | Did a test hang, and does subtraction show patients? |
 | [faults-of-0.4.0](faults-of-0.4.0.md) | What became of 0.4.0's known faults? |
+| [trial-of-0.7.0](trial-of-0.7.0.md) | What went wrong when a model tester tried what is new in 0.7.0? |
 | [first-use-of-totals](first-use-of-totals.md) | What went wrong when a model first used estimates from totals as an analyst would? |
 | [first-operation-of-sealing](first-operation-of-sealing.md) | What went wrong when a model first operated sealing, decisions and OMOP sites? |
 | [screens](screens.md) | How is every pair of several arms screened, and what do studies still share? |

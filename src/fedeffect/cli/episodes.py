@@ -13,25 +13,33 @@ from fedeffect.cli.terminal import note
 from fedeffect.data.omop.listing import listed_episodes, unknown_concepts
 from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.opening import opened
+from fedeffect.data.omop.sources import is_omop
 from fedeffect.data.sources.source import Source
+from fedeffect.site.home import SiteHome
 from fedeffect.study.omop.exports import read_export
 
 
 @click.command()
 @click.argument("definition", type=options.EXISTING_FILE)
-@click.option("--tables", type=options.EXISTING_FOLDER, required=True, help="One hospital's OMOP tables.")
+@click.option(
+    "--tables", type=options.EXISTING_FOLDER, required=True, help="A folder of OMOP tables, or a site's home."
+)
 @click.option("--memory-mb", type=click.IntRange(min=128), default=2048, show_default=True, metavar="N")
 def episodes(definition: Path, tables: Path, memory_mb: int) -> None:
-    """Print, as CSV, the episodes that an ATLAS cohort definition gives in a folder of OMOP tables.
+    """Print, as CSV, the episodes that an ATLAS cohort definition gives in one hospital's OMOP tables.
 
-    It is for that hospital's staff: it prints patients' ids and dates, and uses no network.
+    It is for that hospital's staff: it prints patients' ids and dates, and calls no coordinator.
     """
     if not (cohort := read_export(definition).cohort):
         raise Failure(f"{definition} is a concept set. Export a cohort definition from ATLAS.", BAD_INPUT)
+    home = SiteHome(tables)
+    source = home.source() if home.settings_file.exists() else Source(path=str(tables))
+    if not is_omop(source):
+        raise Failure(f"{tables} is no folder of OMOP tables, nor the home of a site of them.", BAD_INPUT)
     allowance = Allowance(threads=os.cpu_count() or 1, memory_mb=memory_mb)
     with (
         tempfile.TemporaryDirectory() as scratch,
-        opened(Source(path=str(tables)), allowance, Path(scratch) / "spill") as (engine, loaded),
+        opened(source, allowance, Path(scratch) / "spill") as (engine, loaded),
     ):
         if unknown := unknown_concepts(engine, loaded, cohort):
             listed = ", ".join(map(str, unknown[:10])) + f" and {len(unknown) - 10:,} more" * (

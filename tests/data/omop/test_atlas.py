@@ -300,3 +300,13 @@ def test_criteria_that_no_translation_gives_are_refused(criteria):
         parse_study(
             cdm.study(concepts={"bleed": {"translated": json.dumps({"codesets": {}, "criteria": criteria})}})
         )
+
+
+def test_episodes_are_read_with_the_settings_in_a_sites_home(tmp_path):
+    made = cdm.Database().patient(1, (cdm.ULCER, 1))
+    expected = listed(tmp_path, definition(ULCERS), made).stdout
+    file = made.write(tmp_path / "export", as_csv=True) / "condition_occurrence.csv"
+    file.write_text(file.read_text().replace("2000-01-02", "02/01/2000"))
+    (tmp_path / "site.toml").write_text('[source]\npath = "export"\ndate_order = "dmy"')
+    found = CliRunner().invoke(main, ["episodes", str(tmp_path / "cohort.json"), "--tables", str(tmp_path)])
+    assert found.stdout == expected and "1,2000-01-02," in expected
