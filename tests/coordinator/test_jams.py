@@ -4,6 +4,7 @@ import asyncio
 from itertools import cycle
 
 import pytest
+from msgspec.structs import replace
 
 from fedeffect.coordinator.cluster import presence, streams
 from fedeffect.coordinator.cluster.gossip import Ask
@@ -203,6 +204,21 @@ def test_a_site_that_polls_no_more_is_offline_though_its_stream_lives(simulated)
         await asyncio.sleep(17)
         seen = net.world.machines["a"].run.coordinator.components.presence
         assert [seen.is_online(site, now()) for site in net.sites] == [False, True, True]
+
+
+def test_a_site_that_stops_is_offline_at_once_everywhere_and_online_when_it_returns(simulated):
+    @simulated
+    async def _(net):
+        await net.start(alike(3))
+        site, work = net.sites["s00"], net.sites["s00"].work
+        site.work = lambda poll: work(replace(poll, node="only"))  # a real site names its machine
+        await asyncio.sleep(6)
+        views = [each.run.coordinator.components.presence for each in net.world.machines.values()]
+        for change, is_online in (site.stop, False), (site.start, True):
+            change()
+            await asyncio.sleep(0.6)
+            for seen in views:
+                assert [seen.is_online(name, now()) for name in net.sites] == [is_online, True, True]
 
 
 @pytest.mark.parametrize("frozen", [1, 5])

@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 import msgspec
 
 from fedeffect.coordinator.cluster.health import HealthMonitor, HealthReport
-from fedeffect.coordinator.cluster.presence import Account, Presence, Sightings
+from fedeffect.coordinator.cluster.presence import Account, HangUp, Presence, Sightings
 from fedeffect.coordinator.state.answer_store import AnswerEntry, AnswerStore, RoundKey
 from fedeffect.coordinator.waiting import Signals, now
 from fedeffect.ledger import Ledger, Request, Unavailable
@@ -29,7 +29,7 @@ GATHER_S, SITES_A_GATHERING_SECOND = (0.01, 0.1), 10_000
 """News is batched for a second for every so many sites, within these bounds. No round waits for it."""
 
 
-class News(msgspec.Struct, frozen=True):
+class News(msgspec.Struct, frozen=True, omit_defaults=True):
     run: str
     position: int
     ready: bool
@@ -42,6 +42,7 @@ class News(msgspec.Struct, frozen=True):
     sighted: int
     held_s: float
     """How long the poll was held. Without it a sighting could seem older than the one before, and be lost."""
+    hang_ups: list[HangUp] = []
 
 
 class Ask(Request[News], frozen=True):
@@ -133,6 +134,7 @@ class Gossip:
             presence.account(now()) if ask.sightings else None,
             presence.position if ask.sightings else sighted,
             now() - began,
+            [*presence.hang_ups(now())],
         )
 
     async def listen(self, peer: str, is_over: Callable[[RoundKey], bool]) -> None:
@@ -150,6 +152,7 @@ class Gossip:
                 continue
             run, position, sighted = news.run, news.position, news.sighted
             self.health_monitor.hear(peer, news.report)
+            self._presence.take_hang_ups(news.hang_ups)
             if news.ready:
                 self._heard[peer], self._alive_to[peer] = (now(), news.busy), news.alive
                 if news.account:

@@ -106,6 +106,9 @@ class Account(msgspec.Struct, frozen=True, array_like=True):
 Sightings = dict[str, tuple[float, Workload]]
 """For each site, how many seconds ago it was last heard, and what it said."""
 
+HangUp = tuple[str, str, int]
+"""A stream that has closed: its site, its machine, and the number of its last poll."""
+
 Doing = Literal["offline", "stuck", "held", "queued", "computing", "sending"]
 
 _IDLE = Workload()
@@ -140,6 +143,8 @@ class Presence:
         self._kept: dict[str, float] = {}
         self._accounts: dict[str, tuple[float, Account]] = {}
         self._missing: frozenset[str] = frozenset()
+        self._hung_up: dict[str, dict[str, int]] = {}
+        self._own_hang_ups: dict[HangUp, float] = {}
         self.lag_s = 0.0
         """The slowest coordinator's lag. Whatever a site has sent in the last so many seconds may
         be unseen."""
@@ -177,6 +182,21 @@ class Presence:
         self._hear(site, now, Workload(*told, tuple(tasks["lacking"]), poll.stands_by, number, held_for))
         self._own_order.pop(site, None)
         self._own_order[site] = self.position
+
+    def closed(self, stream: Stream, now: float) -> None:
+        stream.closed_at, hang_up = now, (stream.site, stream.machine, stream.number)
+        self._own_hang_ups = self.hang_ups(now) | {hang_up: now}
+        self.take_hang_ups([hang_up])
+
+    def hang_ups(self, now: float) -> dict[HangUp, float]:
+        """The latest here, for the other coordinators. One that misses them goes by the site's silence."""
+        return {each: at for each, at in self._own_hang_ups.items() if now - at < KEPT_FOR_S}
+
+    def take_hang_ups(self, hang_ups: Iterable[HangUp]) -> None:
+        for site, machine, number in hang_ups:
+            numbers = self._hung_up.get(site, {})
+            numbers[machine] = max(numbers.pop(machine, 0), number)
+            self._hung_up[site] = dict([*numbers.items()][-MOST_MACHINES:])
 
     def is_overtaken(self, site: str, machine: str, number: int) -> bool:
         """Whether a later call of the same machine has been heard."""
@@ -327,10 +347,13 @@ class Presence:
         return {site for site in sites if (self.workload(site).protocol or protocol) < protocol}
 
     def is_online(self, site: str, now: float) -> bool:
-        if (heard := self._heard.get(site)) is None:
-            return False
-        pause_s = REFUSED_PAUSE_S if (heard[1].protocol or PROTOCOL) < PROTOCOL else 0.0
-        return now - heard[0] < self._offline_s + pause_s
+        """Whether a machine was lately heard, on a stream that is still open. Rounds go by `doing`."""
+        hung_up = self._hung_up.get(site, {})
+        return any(
+            now - at < self._offline_s + REFUSED_PAUSE_S * ((each.protocol or PROTOCOL) < PROTOCOL)
+            and not 0 < each.number <= hung_up.get(each.machine, 0)
+            for at, each in self._machines(site)
+        )
 
     def is_slow(self, site: str, now: float) -> bool:
         return now - self._slow_at.get(site, -math.inf) < FORGOTTEN_S

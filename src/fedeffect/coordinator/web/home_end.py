@@ -77,7 +77,7 @@ class HomeEnd:
         except* (OSError, DecodeError, Denied):
             pass
         finally:
-            self._stream.closed_at = now()
+            self._presence.closed(self._stream, now())
 
     def _on_frame(self, kind: int) -> None:
         stream = self._stream
