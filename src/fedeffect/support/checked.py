@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -101,6 +101,11 @@ class Checksums:
             into[:] = wanted
         return wanted
 
+    def pieces(self, path: Path, offset: int = 0) -> Iterator[Bytes]:
+        """Reads on to the end."""
+        for start in range(offset, self.size, _PIECE_BYTES):
+            yield self.read(path, start, min(_PIECE_BYTES, self.size - start))
+
     def _footer(self, path: Path) -> bytes:
         """The size, and a hash that covers the file's name, so that no file can pass for another."""
         seal = xxh3_64_digest(self.blocks, xxh3_64_intdigest(path.name.encode(), self.size))
@@ -133,19 +138,22 @@ def write(path: Path, pieces: Iterable[NDArray[Any] | bytes]) -> None:
     unfinished = path.with_name(f"{UNFINISHED}{secrets.token_hex(8)}")
     try:
         with unfinished.open("xb") as file:
-
-            def written() -> Iterator[bytes | memoryview]:
-                for piece in pieces:
-                    flat = piece if isinstance(piece, bytes) else piece.ravel().view(np.uint8).data
-                    file.write(flat)
-                    yield flat
-
-            sums = Checksums.of_pieces(written())
+            sums = copy(pieces, file)
             file.write(sums.blocks + sums._footer(path))
         unfinished.replace(path)
     except BaseException:
         unfinished.unlink(missing_ok=True)
         raise
+
+
+def copy(pieces: Iterable[NDArray[Any] | bytes], file: BinaryIO) -> Checksums:
+    def written() -> Iterator[bytes | memoryview]:
+        for piece in pieces:
+            flat = piece if isinstance(piece, bytes) else piece.ravel().view(np.uint8).data
+            file.write(flat)
+            yield flat
+
+    return Checksums.of_pieces(written())
 
 
 def read(path: Path, offset: int = 0, length: int | None = None) -> Bytes:

@@ -43,7 +43,7 @@ _MOST_ROUNDS = (
     200  # that fit a question's models before it is scored; twice what a coordinator allows a study
 )
 
-_SETS_FORMAT = 3  # raise it if the file changes, or a name in `movers.py` comes to mean other patients
+_SETS_FORMAT = 1  # raise it if the file changes, or a name in `movers.py` comes to mean other patients
 
 _REFUSED = " refused"
 _AGAIN = " again "  # between an answer's key and a further occasion for opening it
@@ -65,7 +65,7 @@ class Budget:
     def __init__(self, database: Database, folder: Path | None = None) -> None:
         """The `folder` keeps the patient sets over a restart."""
         self._database, self._folder = database, folder
-        self._looks: Callable[[str], Looks] = lru_cache(_TABLES_KEPT)(lambda version: {})
+        self._looks = lru_cache(_TABLES_KEPT)(lambda version: Looks())
         self._sets: dict[object, PatientSets] = {}
         self._reserved: list[Entry] = []
         """Answers that are being computed."""
@@ -108,6 +108,8 @@ class Budget:
 
     def free_memory(self) -> None:
         self._sets = {}
+        self._looks.cache_clear()
+        spending.read.cache_clear()
 
     def reserving(
         self,
@@ -298,9 +300,9 @@ class Budget:
             ]
             # Looks are kept by a column's name, which means another thing in each compiled table.
             looks = {} if is_repeat else self._looks(getattr(check.table, "version", ""))
-            known = len(sets.named)
+            known = sets.readings
             verdict = judge(new, recent, check.table, check.policy, sets, looks, noises)
-            if len(sets.named) > known:
+            if sets.readings > known:
                 sets.note_work(time.thread_time() - began)
             if verdict.action != "answer" and not is_first:
                 raise Undecided

@@ -12,16 +12,17 @@ condition whose sum hardly varies, though chance would make it.
 Nothing here reaches a summary, so it may use floating-point BLAS.
 """
 
+import math
 from collections.abc import Collection, Hashable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from fedeffect.site.access import substitution
-from fedeffect.site.access.groups import Asked, Group
+from fedeffect.site.access.groups import Asked, Group, Summed
 from fedeffect.site.access.influence import Column
-from fedeffect.site.access.movers import Reader, Sum
-from fedeffect.site.access.patient_sets import RIDGE, Movers, PatientSets, Weighted
+from fedeffect.site.access.movers import Reader, Sum, has_repeats
+from fedeffect.site.access.patient_sets import RIDGE, Cells, Indices, Movers, PatientSets, Weighted
 from fedeffect.site.access.substitution import OTHERS_VARIANCE, Floats, whitener
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
@@ -33,11 +34,33 @@ _MANY_CELLS = 8192  # from which it pays to rule most out by their leverages
 _Costs = dict[Movers, tuple[float, float]]  # the precision of each sum: from earlier studies, and the new one
 
 
+class Peers:
+    """Studies that read every column alike, each in its own table and at its own cost, as a screen's do.
+
+    The first stands for them all, so a check goes through them once for each kind of column.
+    """
+
+    def __init__(self) -> None:
+        self.each: list[tuple[int, Asked, Column]] = []
+        """With its place among all the studies."""
+        self.tables: dict[str, Column] = {}
+
+    def add(self, place: int, asked: Asked, column: Column) -> None:
+        self.each.append((place, asked, column))
+        self.tables[column.version] = column
+
+    @cached_property
+    def has_repeats(self) -> bool:
+        return any(has_repeats(each.table) for each in self.tables.values())
+
+
 class Reading(NamedTuple):
     """A study, and its own name for the column in its own table."""
 
     asked: Asked
     column: Column
+    peers: Peers | None = None
+    """Those for which it stands."""
 
 
 class Exposures:
@@ -60,19 +83,30 @@ class Exposure:
 
     def __init__(self, check: Exposures, new: Reading, past: Sequence[Reading], extrapolates: bool) -> None:
         self._check, self._readings, self._extrapolates = check, [*past, new], extrapolates
-        is_main = any(column.name in asked.main_columns for asked, column in self._readings)
-        self._summed = [asked.summed(column.name, at_risk=is_main) for asked, column in self._readings]
+        self._is_main = any(column.name in asked.main_columns for asked, column, _ in self._readings)
+        self._summed = [asked.summed(its.name, at_risk=self._is_main) for asked, its, _ in self._readings]
         self._by_values: dict[float, float] = {}
         each = zip(self._readings, self._summed, strict=True)
-        named = ((column.version, shape.name, costs) for (_, column), (shape, costs) in each)
+        named = ((peers, its.version, shape.name, costs) for (_, its, peers), (shape, costs) in each)
         key = extrapolates, new.column.by_row, *named
         alike = check.alike.get(key) or check.alike.setdefault(key, self._regressions())
         self.of_all, self.not_aimed, self.by_design = alike
 
+    @cached_property
+    def _studies(self) -> list[tuple[Column, Summed]]:
+        """Every one, in order."""
+        found = [
+            (place, Column(its.table, column.name, its.version, its.rules, column.by_row), asked)
+            for first, column, peers in self._readings
+            for place, asked, its in (peers.each if peers else [(math.inf, first, column)])
+        ]
+        found.sort(key=lambda each: each[0])
+        return [(its, asked.summed(its.name, at_risk=self._is_main)) for _, its, asked in found]
+
     def _regressions(self) -> tuple["Regression", ...]:
         """On all the sums; without those of conditions that pick out a few patients; and then with each
         outcome summed over its whole group, so that no outcome bears on the last."""
-        groups = [[*zip(shape.groups, costs, strict=True)] for shape, costs in self._summed]
+        groups = [[*zip(shape.groups, costs, strict=True)] for _, (shape, costs) in self._studies]
         every, not_aimed = self._totals(groups)
         by_design = not_aimed
         if any(group.of_outcome for its in groups for group, _ in its):
@@ -94,18 +128,16 @@ class Exposure:
     def _tested(self, share: float) -> float:
         if self._readings[-1].column.by_row:  # these tests follow whole patients
             return 0.0
-        constant = {movers: costs for movers, costs in self.of_all.costs.items() if movers.is_constant}
-        found = [Regression(self._check.sets, constant, ()).if_unhidden(share)] if constant else [0.0]
-        zeros = {
-            self._check.reader.zeros(column, shape.tests)
-            for (_, column), (shape, _) in zip(self._readings, self._summed, strict=True)
-            if shape.tests.each
-        }
-        for sets in zip(*zeros - {()}, strict=True):
+        found, zeros = [self.of_all.of_constants(share)], set[tuple[int, ...]]()
+        for (_, column, peers), (shape, _) in zip(self._readings, self._summed, strict=True):
+            if shape.tests.each:
+                tables = peers.tables if peers else {column.version: column}
+                zeros |= self._check.reader.zeros(column.name, shape.tests, tables)
+        for sets in zip(*zeros, strict=True):
             found.append(self._regression(self.of_all.costs, frozenset(sets)).largest(share))
         if any(each.shape.is_uneven for each in self._summed):
             sums, costs = self._sums(
-                [[*zip(its.shape.as_read, its.costs, strict=True)] for its in self._summed]
+                [[*zip(its.shape.as_read, its.costs, strict=True)] for _, its in self._studies]
             )
             whole = {name: Sum(each.column, each.group.whole) for name, each in sums.items()}
             spent = [(sums[name], _at(share, costs[name])) for name in self._check.reader.movers(whole)]
@@ -128,7 +160,7 @@ class Exposure:
         self, groups: list[list[tuple[Group, float]]]
     ) -> tuple[dict[str, Sum], dict[str, tuple[float, float]]]:
         sums, past, new = {}, dict[str, float](), dict[str, float]()
-        for at, ((_, column), its) in enumerate(zip(self._readings, groups, strict=True), 1):
+        for at, ((column, _), its) in enumerate(zip(self._studies, groups, strict=True), 1):
             spent = new if at == len(groups) else past
             for group, cost in its:
                 sums[name := self._check.reader.name(column, group)] = Sum(column, group)
@@ -152,44 +184,56 @@ class Regression:
     def __init__(
         self, sets: PatientSets, costs: _Costs, without: Collection[int], slight: float = 0.0
     ) -> None:
-        self._cells, self._sums, self.costs, self._least = sets.cells, [*costs], costs, slight
+        self._patients, self._sums, self.costs, self._least = sets, [*costs], costs, slight
         self._sets = np.array(sorted({at for each in costs for at, _ in each.seen + each.perhaps}), np.intp)
-        cells = np.arange(len(self._cells.sizes))
-        self._left_out = self._cells.in_any(cells if without else cells[:0], [*without])
-        is_bounded = not len(self._left_out) and all(each.seen == each.perhaps for each in costs)
-        is_bounded &= OTHERS_VARIANCE * sum(map(sum, costs.values())) < 1 / RIDGE
-        if slight and is_bounded and len(cells) >= _MANY_CELLS:
-            # No sums tell more of a patient than all of the sets would, with no noise.
-            self._cells, most = sets.spanning(self._cells), OTHERS_VARIANCE * slight
-            cells = np.flatnonzero(self._cells.leverages >= most / (1 + most))
-        self._present = np.setdiff1d(self._cells.in_any(cells, self._sets), self._left_out, True)
+        self._without, self._constant = [*without], {each: costs[each] for each in costs if each.is_constant}
+        self._largest: dict[float, float] = {}
 
     def largest(self, share: float) -> float:
-        return float(self.above(0, share).max(initial=self._least))
+        if share not in self._largest:
+            self._largest[share] = float(self.above(0, share).max(initial=self._least))
+        return self._largest[share]
 
     def above(self, least: float, share: float) -> Floats:
         """For the cells that pass `least` with the new study in full."""
         parts, sizes = self._parts
         return _exposures(parts, sizes, share)[_exposures(parts, sizes, 1) >= least]
 
-    def if_unhidden(self, share: float) -> float:
-        """The largest exposure, if nobody hid anybody."""
-        costs = [_at(share, each) for each in self.costs.values()] @ self._weights(
-            [each.seen for each in self._sums]
+    def of_constants(self, share: float) -> float:
+        """The largest exposure by the sums that hardly vary, if nobody hid anybody."""
+        if not self._constant:
+            return 0.0
+        cells, spent = self._patients.cells, [_at(share, each) for each in self._constant.values()]
+        costs = spent @ self._weights([each.seen for each in self._constant])
+        present = cells.in_any(np.arange(len(cells.sizes)), self._sets[costs > 0])
+        return float(
+            max(((is_in @ costs).max() for _, is_in in cells.memberships(present, self._sets)), default=0)
         )
-        found = ((is_in @ costs).max() for _, is_in in self._cells.memberships(self._present, self._sets))
-        return float(max(found, default=0))
+
+    def _present(self) -> tuple[Cells, Indices, Indices]:
+        """The cells as they now are, those that may be exposed, and those that are left out."""
+        cells = self._patients.cells
+        some = np.arange(len(cells.sizes))
+        left_out = cells.in_any(some if self._without else some[:0], self._without)
+        is_bounded = not len(left_out) and all(each.seen == each.perhaps for each in self._sums)
+        is_bounded &= OTHERS_VARIANCE * sum(map(sum, self.costs.values())) < 1 / RIDGE
+        if self._least and is_bounded and len(some) >= _MANY_CELLS:
+            # No sums tell more of a patient than all of the sets would, with no noise.
+            cells, most = self._patients.spanning(cells), OTHERS_VARIANCE * self._least
+            some = np.flatnonzero(cells.leverages >= most / (1 + most))
+        return cells, np.setdiff1d(cells.in_any(some, self._sets), left_out, True), left_out
 
     @cached_property
     def _parts(self) -> tuple[Floats, Floats]:
         """What `_exposures` needs of each cell, so that every share of the new study's cost is quick."""
-        if not len(self._present):
+        cells, present, left_out = self._present()
+        if not len(present):
             return np.zeros((3, 0, 1)), np.zeros(0)
         seen = self._weights([each.seen for each in self._sums])
         earlier, latest = np.array([*self.costs.values()]).T
-        overlaps = self._cells.overlaps[np.ix_(self._sets, self._sets)]
-        if len(self._left_out):
-            overlaps -= self._cells.overlaps_within(self._left_out, self._sets)
+        overlaps = cells.overlaps[np.ix_(self._sets, self._sets)]
+        if len(left_out):
+            overlaps -= cells.overlaps_within(left_out, self._sets)
         overlaps, new = seen @ overlaps @ seen.T, np.flatnonzero(latest)
         known = whitener(overlaps, earlier)
         # What is left of the new sums once the earlier ones are known, along axes that are independent.
@@ -201,7 +245,7 @@ class Regression:
         if any(each.seen != each.perhaps for each in self._sums):
             to_most = (whitening @ self._weights([each.perhaps for each in self._sums])).T.astype(np.float32)
         found, old = [], len(known)
-        for _, is_in in self._cells.memberships(self._present, self._sets):
+        for _, is_in in cells.memberships(present, self._sets):
             checkpoints.check()
             moved = is_in @ to_seen
             products = [moved * moved]

@@ -1,8 +1,9 @@
 """The sums that a study gives of each column: over whom, and what each costs a patient who is alone in it."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
+from itertools import count
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -92,6 +93,7 @@ class _Shapes:
                 group = replace(group, most_rows=outline.most_rows, cohort=outline.cohort)
             for column in sources(names(reader), derived) if cost else ():
                 self.places.setdefault(column, {}).setdefault(group, []).append(at)
+        self.names = frozenset(self.places)
 
     def of(self, column: str, at_risk: bool) -> Shape:
         if (shape := self._shapes.get((column, at_risk))) is None:
@@ -125,6 +127,20 @@ class Asked(Struct, frozen=True, dict=True, omit_defaults=True):
             return sum(cost for group, cost in spent if group.within[at : at + 1] != (arm,))
 
         return {column: max(outside(arm, column) for arm in arms) for column in costs}
+
+    @cached_property
+    def pattern(self) -> Hashable:
+        """Studies of one pattern have the same sums, and the same columns cost alike in each."""
+        shapes, costs = self._costed
+        kinds = [
+            [*map(dict[object, int]().setdefault, each.values(), count())] for each in (costs, self.columns)
+        ]
+        return shapes, self.main_columns, _name(kinds)
+
+    @property
+    def names(self) -> frozenset[str]:
+        """Those of `columns`."""
+        return self._costed[0].names
 
     def summed(self, column: str, *, at_risk: bool = False) -> Summed:
         """With `at_risk`, a design's other outcome is summed without those who have had it before."""

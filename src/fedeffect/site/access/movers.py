@@ -1,8 +1,9 @@
 """Reads from a table who can move each sum, and enters them among the patient sets."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import cache, lru_cache
+from itertools import filterfalse
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -59,14 +60,14 @@ class Reader:
                 named.update(dict(zip(some, self._read([sums[name] for name in some]), strict=True)))
         return {name: found for name in sums if (found := named[name])}
 
-    def zeros(self, column: Column, tests: Tests) -> tuple[int, ...]:
-        """For each way of finding the column's structural zeros, their set. It is empty if there are none."""
-        name = f"{column.version[:16]} {self._min_cell} zeros {tests.name} {column.name}"
-        if name not in self._sets.named:
+    def zeros(self, name: str, tests: Tests, tables: Mapping[str, Column]) -> set[tuple[int, ...]]:
+        """For each table in which a column has structural zeros, their set by each way of finding them."""
+        known = self._sets.zeros.setdefault(f"{self._min_cell} {tests.name} {name}", {})
+        for version in [*filterfalse(known.__contains__, tables)]:
+            column = tables[version]._replace(name=name)
             found = structural_zeros.patients(column, tests, self._min_cell, self._rows)
-            places = tuple((self._add(column, each), 1.0) for each in found)
-            self._sets.named[name] = Movers(places, places) if places else None
-        return tuple(place for place, _ in movers.seen) if (movers := self._sets.named[name]) else ()
+            known[version] = tuple(self._add(column, each) for each in found)
+        return {*map(known.__getitem__, tables)} - {()}
 
     def _read(self, sums: list[Sum]) -> Iterable[Movers | None]:
         table, by_row = sums[0].column.table, sums[0].column.by_row

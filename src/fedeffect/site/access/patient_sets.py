@@ -3,13 +3,19 @@
 Patients who are in just the same sets form a *cell*. A new set splits some cells, and adds one row to the
 matrix of overlaps. All of it can be worked out again from the record of spending, so it is only a cache. It
 holds patients' keys, and never leaves the site.
+
+A large site comes to have nearly a cell for each patient, and a bit for each cell and set. So only the latest
+sets' bits are held in memory. journal/the-budgets-memory.md has the measurements.
 """
 
 import io
+import tempfile
 import threading
 import time
-from collections.abc import Iterator, Sequence
+import weakref
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +27,8 @@ from fedeffect.exact.random import Keys
 from fedeffect.support import checked, checkpoints
 
 Indices = NDArray[np.intp]
+Bits = NDArray[np.uint8]
+Zeros = dict[str, dict[str, tuple[int, ...]]]
 Weighted = tuple[tuple[int, float], ...]
 """Sets with weights. A patient's weight is the sum of those of her sets."""
 
@@ -28,6 +36,7 @@ RIDGE = 1e-4
 """Added to each set's size in the leverages, since sets are often sums of others."""
 
 _SLICE_ENTRIES = 1 << 19  # memberships that are unpacked at once
+_HELD_BYTES, _PIECE_BYTES = 16 << 20, 1 << 18  # of bits: in memory, and in one read of the others
 _MOST_SETS, _MOST_NAMES = 3072, 300_000  # past which most have expired; judgements, which bound the memory
 _WORK_PER_SAVE = 10  # so that saving takes at most a tenth of the time that it would spare a restart
 
@@ -44,31 +53,76 @@ class Movers(NamedTuple):
     """Whether the sum hardly varies, though chance would make it."""
 
 
+class _Filed:
+    """Rows of bits, in a file with no name, which goes when this does. Its first row is of no set."""
+
+    def __init__(self, folder: Path, width: int, pieces: Iterable[Bits]) -> None:
+        file = tempfile.TemporaryFile(dir=folder, buffering=0)  # noqa: SIM115
+        weakref.finalize(self, file.close)
+        self._path, self.width = Path(f"/dev/fd/{file.fileno()}"), width
+        with open(file.fileno(), "wb", closefd=False) as writing:
+            self._sums = checked.copy(pieces, writing)
+
+    def rows(self, wanted: NDArray[np.int32]) -> Bits:
+        """They must be in order."""
+        found, width = [], self.width
+        for near in np.split(wanted, np.flatnonzero(np.diff(wanted // (_PIECE_BYTES // width))) + 1):
+            first, stop = int(near[0]), int(near[-1]) + 1
+            read = self._sums.read(self._path, first * width, (stop - first) * width)
+            found.append(read.reshape(-1, width)[near - first])
+        return np.concatenate(found)
+
+    def pieces(self) -> Iterator[Bits]:
+        return self._sums.pieces(self._path)
+
+
 class Cells(NamedTuple):
-    """The sets at one moment. Later sets do not change it."""
+    """The sets at one moment. Later sets do not change it. It is large, so do not keep it."""
 
     sizes: NDArray[np.float64]
-    bits: NDArray[np.uint8]  # for each cell, the sets that it is in
+    bits: Bits  # for each cell, the sets that it is in, after those that are `filed`
+    rows: NDArray[np.int32]  # each cell's, among those that are `filed`
     overlaps: NDArray[np.float64]  # for each two sets, the patients who are in both
     leverages: NDArray[np.float32]
     """Of a patient of each cell, in a regression on the first `spanned` sets with next to no noise."""
-    spanned: int
+    spanned: int = 0
+    filed: _Filed | None = None
 
     def in_any(self, cells: Indices, sets: Sequence[int] | Indices) -> Indices:
         """Those of the cells that are in any of these sets."""
-        wanted = np.zeros(8 * self.bits.shape[1], bool)
+        wanted = np.zeros(len(self.overlaps), bool)
         wanted[np.asarray(sets, np.intp)] = True
         used = np.flatnonzero(mask := np.packbits(wanted))
-        return cells[(self.bits[np.ix_(cells, used)] & mask[used]).any(axis=1)]
+        found = [some[(bits[:, used] & mask[used]).any(axis=1)] for some, bits in self._packed(cells, 8)]
+        return np.concatenate([cells[:0], *found])
 
     def memberships(
         self, cells: Indices, sets: Indices | slice = slice(None)
     ) -> Iterator[tuple[Indices, NDArray[np.float32]]]:
-        """Some of the cells at a time, with a 1 for each of the sets that each is in."""
-        step = _SLICE_ENTRIES // max(8 * self.bits.shape[1], 1)
+        """Some of the cells at a time, in any order, with a 1 for each of the sets that each is in."""
+        for some, bits in self._packed(cells):
+            yield some, np.unpackbits(bits, axis=1, count=len(self.overlaps))[:, sets].astype(np.float32)
+
+    def filed_in(self, folder: Path) -> "Cells":
+        """With no bits in memory. The sets must fill whole bytes."""
+        rows, width, done = np.zeros_like(self.rows), len(self.overlaps) // 8, 1
+
+        def pieces() -> Iterator[Bits]:
+            nonlocal done
+            yield np.zeros(width, np.uint8)
+            for some, bits in self._packed(np.arange(len(rows)), 8):
+                rows[some], done = np.arange(done, done + len(some)), done + len(some)
+                yield bits
+
+        return self._replace(bits=self.bits[:, :0].copy(), rows=rows, filed=_Filed(folder, width, pieces()))
+
+    def _packed(self, cells: Indices, slices: int = 1) -> Iterator[tuple[Indices, Bits]]:
+        step = slices * _SLICE_ENTRIES // (len(self.overlaps) + 8)
+        if self.filed:
+            cells = cells[np.argsort(self.rows[cells], kind="stable")]
         for some in (cells[at : at + step] for at in range(0, len(cells), step)):
-            is_in = np.unpackbits(self.bits[some], axis=1, count=len(self.overlaps))
-            yield some, is_in[:, sets].astype(np.float32)
+            bits = self.bits[some]
+            yield some, np.hstack([self.filed.rows(self.rows[some]), bits]) if self.filed else bits
 
     def overlaps_within(self, cells: Indices, sets: Indices) -> NDArray[np.float64]:
         found = np.zeros((len(sets), len(sets)))
@@ -98,19 +152,24 @@ class PatientSets:
         self.file, self._lock = file, threading.Lock()
         self._keys, self._numbers = np.zeros(0, np.uint64), np.zeros(0, np.intp)
         self._cell_of = np.zeros(0, np.int32)  # by a patient's number
-        self.cells = Cells(
-            np.zeros(0), np.zeros((0, 0), np.uint8), np.zeros((0, 0)), np.zeros(0, np.float32), 0
-        )
+        bits, leverages = np.zeros((0, 0), np.uint8), np.zeros(0, np.float32)
+        self.cells = Cells(np.zeros(0), bits, np.zeros(0, np.int32), np.zeros((0, 0)), leverages)
         self.named: dict[str, Movers | None] = {}
         """What has been read from the tables, by a name for the table and the reading."""
+        self.zeros: Zeros = {}
+        """The sets of structural zeros, by a name for the search and then for the table."""
         self._unsaved_s = self._saving_s = 0.0
         if file:
             with suppress(checked.Damaged):
                 self._load(file)
 
     @property
+    def readings(self) -> int:
+        return _readings(self.named, self.zeros)
+
+    @property
     def is_overgrown(self) -> bool:
-        return _is_overgrown(self.cells, self.named)
+        return _is_overgrown(self.cells.overlaps, self.readings)
 
     def numbers(self, keys: Keys) -> Indices:
         """A lasting number for each of these patients, whose keys are distinct and rise."""
@@ -127,12 +186,12 @@ class PatientSets:
         """Gives the set's place, which is an earlier one's if that has the same patients' numbers."""
         with self._lock:
             self._include(int(patients.max(initial=0)) + 1)
-            sizes, bits, overlaps, leverages, spanned = cells = self.cells
+            sizes, bits, rows, overlaps, leverages, *_ = cells = self.cells
             theirs, place = self._cell_of[patients], len(overlaps)
             inside = np.bincount(theirs, minlength=len(sizes))
             touched, shared = np.flatnonzero(inside), np.zeros(place)
             for same in np.flatnonzero(overlaps.diagonal() == len(patients)).tolist():
-                if np.all(bits[touched, same // 8] & 128 >> same % 8):
+                if all(len(cells.in_any(some, [same])) == len(some) for some in (touched[:8], touched)):
                     return same
             counts = inside.astype(np.float32) if len(patients) < 1 << 24 else 1.0 * inside  # exactly
             for some, is_in in cells.memberships(touched):
@@ -142,14 +201,16 @@ class PatientSets:
             renamed[split] = len(sizes) + np.arange(len(split))
             sizes, leverages = np.r_[sizes, inside[split]], np.r_[leverages, leverages[split]]
             sizes[split] -= inside[split]
-            bits = np.r_[bits, bits[split]]
+            bits, rows = np.r_[bits, bits[split]], np.r_[rows, rows[split]]
             if place % 8 == 0:
                 bits = np.pad(bits, ((0, 0), (0, 1)))
-            bits[renamed[touched], place // 8] |= 128 >> place % 8
+            bits[renamed[touched], -1] |= 128 >> place % 8
             overlaps = np.pad(overlaps, (0, 1))
             overlaps[place] = overlaps[:, place] = np.r_[shared, len(patients)]
-            # These come last, so that running out of memory changes nothing.
-            cells = Cells(sizes, bits, overlaps, leverages, spanned)
+            cells = Cells(sizes, bits, rows, overlaps, leverages, cells.spanned, cells.filed)
+            if self.file and place % 8 == 7 and bits.nbytes > _HELD_BYTES:
+                cells = cells.filed_in(self.file.parent)
+            # These come last, so that running out of memory or disk changes nothing.
             self._cell_of[patients], self.cells = renamed[theirs], cells
             return place
 
@@ -167,28 +228,43 @@ class PatientSets:
         if self.file and self._unsaved_s > _WORK_PER_SAVE * self._saving_s:
             began, self._unsaved_s = time.thread_time(), 0.0
             with self._lock, suppress(OSError):  # a full disk only makes a restart slower
-                names = np.frombuffer(msgspec.msgpack.encode(self.named), np.uint8)
-                np.savez(stored := io.BytesIO(), self._keys, self._numbers, self._cell_of, names, *self.cells)
-                checked.write(self.file, [np.frombuffer(stored.getbuffer(), np.uint8)])
+                arrays, filed = [*map(np.asarray, self.cells[:-1])], self.cells.filed
+                names = np.frombuffer(msgspec.msgpack.encode((self.named, self.zeros)), np.uint8)
+                np.savez(held := io.BytesIO(), self._keys, self._numbers, self._cell_of, names, *arrays)
+                head = np.array([held.tell()], np.int64), np.frombuffer(held.getbuffer(), np.uint8)
+                checked.write(self.file, chain(head, filed.pieces() if filed else ()))
             self._saving_s = time.thread_time() - began
 
     def _load(self, file: Path) -> None:
-        keys, numbers, cell_of, names, *arrays, spanned = np.load(
-            io.BytesIO(checked.read(file).data)
-        ).values()
-        named = msgspec.msgpack.decode(names.data, type=dict[str, Movers | None])
-        if not _is_overgrown(cells := Cells._make([*arrays, int(spanned)]), named):
+        sums = checked.Checksums.stored_in(file)
+        length = int(sums.read(file, 0, 8).view(np.int64)[0])
+        held = np.load(io.BytesIO(sums.read(file, 8, length).data))
+        keys, numbers, cell_of, names, *arrays, spanned = held.values()
+        named, zeros = msgspec.msgpack.decode(names.data, type=tuple[dict[str, Movers | None], Zeros])
+        cells = Cells._make([*arrays, int(spanned), None])
+        if not _is_overgrown(cells.overlaps, _readings(named, zeros)):
+            if width := -(-len(cells.overlaps) // 8) - cells.bits.shape[1]:
+                cells = cells._replace(filed=_Filed(file.parent, width, sums.pieces(file, 8 + length)))
             self._keys, self._numbers, self._cell_of = keys, numbers, cell_of
-            self.cells, self.named = cells, named
+            self.cells, self.named, self.zeros = cells, named, zeros
 
     def _include(self, patients: int) -> None:
         """Those whom no set has had form a new cell."""
         if (new := patients - len(self._cell_of)) > 0:
-            sizes, bits, overlaps, leverages, spanned = self.cells
+            sizes, bits, rows, _, leverages, *_ = self.cells
             cell_of = np.r_[self._cell_of, np.full(new, len(sizes), np.int32)]
-            bits, leverages = np.pad(bits, ((0, 1), (0, 0))), np.pad(leverages, (0, 1))
-            self._cell_of, self.cells = cell_of, Cells(np.r_[sizes, new], bits, overlaps, leverages, spanned)
+            bits, rows, leverages = (
+                np.pad(bits, ((0, 1), (0, 0))),
+                np.pad(rows, (0, 1)),
+                np.pad(leverages, (0, 1)),
+            )
+            cells = self.cells._replace(sizes=np.r_[sizes, new], bits=bits, rows=rows, leverages=leverages)
+            self._cell_of, self.cells = cell_of, cells
 
 
-def _is_overgrown(cells: Cells, named: dict[str, Movers | None]) -> bool:
-    return len(cells.overlaps) > _MOST_SETS or len(named) > _MOST_NAMES
+def _readings(named: dict[str, Movers | None], zeros: Zeros) -> int:
+    return len(named) + sum(map(len, [*zeros.values()]))
+
+
+def _is_overgrown(overlaps: NDArray[np.float64], readings: int) -> bool:
+    return len(overlaps) > _MOST_SETS or readings > _MOST_NAMES

@@ -9,7 +9,7 @@ Past either limit, the site sits out if cohorts or subgroups differ by a few pat
 That reads no outcome. A person is asked only if it is how a study reads its columns that singles someone out.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from functools import cache
 from itertools import product
@@ -20,7 +20,7 @@ import numpy as np
 from fedeffect.disclosure.account import MOST_ACCOUNT_COST
 from fedeffect.disclosure.decisions import DECISION_COST, always_enough
 from fedeffect.messages.protocol import Limits
-from fedeffect.site.access.exposure import Exposure, Exposures, Reading
+from fedeffect.site.access.exposure import Exposure, Exposures, Peers, Reading
 from fedeffect.site.access.groups import Asked, Sums
 from fedeffect.site.access.influence import Column
 from fedeffect.site.access.more_noise import CHOICES, MULTIPLES, USUAL, MoreNoise, in_outcomes, in_rows
@@ -69,9 +69,26 @@ class Cohorts(Protocol):
 
     def linking(self, questions: Sequence[Question]) -> Callable[[str], Iterator[tuple[int, Column]]]: ...
 
+    def likeness(self, question: Question, names: frozenset[str]) -> tuple[Hashable, Column] | None: ...
+
     def close_calls(self, question: Question, counts: range) -> list[frozenset[Hashable]]: ...
 
     def accounted(self, question: Question) -> dict[Hashable, tuple[frozenset[Hashable], float]]: ...
+
+
+class _Flat(NamedTuple):
+    """As `Cohorts`, where every study read the same table."""
+
+    table: Table
+
+    def column(self, name: str) -> Column:
+        return Column(self.table, name)
+
+    def linking(self, questions: Sequence[Question]) -> Callable[[str], Iterator[tuple[int, Column]]]:
+        return lambda name: enumerate([self.column(name)] * len(questions))
+
+    def likeness(self, question: Question, names: frozenset[str]) -> tuple[Hashable, Column]:
+        return None, self.column("")
 
 
 class _Limit(NamedTuple):
@@ -163,8 +180,22 @@ def _near_limits(
 ) -> Iterator[_Limit]:
     budget = policy.approval.budget
     exposures = Exposures(sets, policy.release.min_cell, _SLIGHT * budget)
-    linked = table.linking([each.asked.question for each in recent]) if isinstance(table, Cohorts) else None
-    asked, shared = new.asked, cache(lambda keys: keys)  # most columns' looks see the same entries
+    cohorts = table if isinstance(table, Cohorts) else _Flat(table)
+    classes = _in_classes(new.analyst, recent, cohorts)
+    firsts = [recent[peers.each[0][0]] for peers in classes]
+    linked = cohorts.linking([each.asked.question for each in firsts])
+    asked, spent = new.asked, dict[Hashable, float]()
+
+    def unseen(peers: Peers, name: str, seen: frozenset[str]) -> float:
+        """What those cost that the last look did not see."""
+        if (kind := (peers, peers.each[0][1].columns[name], seen)) not in spent:
+            spent[kind] = sum(its.columns[name] for at, its, _ in peers.each if recent[at].key not in seen)
+        return spent[kind]
+
+    @cache
+    def keys_of(*past: Peers) -> frozenset[str]:
+        return frozenset(recent[at].key for peers in past for at, _, _ in peers.each)
+
     outcomes, rows = (
         Sums(asked.question, part(asked.cost)).columns if isinstance(asked, Sums) else {}
         for part in (in_outcomes, in_rows)
@@ -172,33 +203,42 @@ def _near_limits(
     of_dearest = max(outcomes.values(), default=0.0) / max(asked.columns.values(), default=1.0)
     for name, cost in sorted(new.asked.columns.items()):
         is_outcome = outcomes.get(name, 0.0) > cost / 2
-        column = table.column(name) if isinstance(table, Cohorts) else Column(table, name)
-        theirs = linked(name) if linked else ((at, column) for at in range(len(recent)))
-        pooled = [(recent[at], its) for at, its in theirs if its.name in recent[at].asked.columns]
-        own = [each for each in pooled if each[0].analyst == new.analyst]
+        column = cohorts.column(name)
+        pooled = [(at, its) for at, its in linked(name) if its.name in firsts[at].asked.columns]
+        own = [(at, its) for at, its in pooled if firsts[at].analyst == new.analyst]
         limits = [(new.analyst, own), (None, pooled)][: 1 + (len(pooled) > len(own))]
-        for (whose, past), by_row in product(limits, (False, True)):
-            is_shared_out = not whose or max(len(past), new.series_size - 1) >= _LONG
+        for (whose, links), by_row in product(limits, (False, True)):
+            past = [classes[at] for at, _ in links]
+            is_shared_out = (
+                not whose or max(sum(len(each.each) for each in past), new.series_size - 1) >= _LONG
+            )
             near = budget * (
                 min(_FREE, _FREE_OF_OUTCOME * of_dearest if is_outcome else 1) if is_shared_out else 1
             )
             seen, found = looks.get((whose, name, by_row), (frozenset(), 0.0))
             # Exposure is at most the sum of the costs, so nothing is read until that comes near the limit.
-            since = sum(each.asked.columns[its.name] for each, its in past if each.key not in seen)
+            since = sum(unseen(classes[at], its.name, seen) for at, its in links)
             if found + cost + since <= near:
                 continue
-            read = [*past, (new, column)]
-            if by_row and not any(has_repeats(its.table) for _, its in read):
+            if by_row and not (has_repeats(column.table) or any(each.has_repeats for each in past)):
                 continue
-            if by_row:
-                read = [(each, its._replace(by_row=True)) for each, its in read]
-            *readings, latest = [Reading(each.asked, its) for each, its in read]
+            readings = [
+                Reading(firsts[at].asked, its._replace(by_row=by_row), classes[at]) for at, its in links
+            ]
+            latest = Reading(asked, column._replace(by_row=by_row))
             exposure = exposures.of(latest, readings, extrapolates=whose is not None)
-            seen = shared(frozenset([each.key for each, _ in past]))
-            looks[whose, name, by_row] = seen, (found := exposure.largest())
+            looks[whose, name, by_row] = keys_of(*past), (found := exposure.largest())
             if found > near:
                 shares = outcomes.get(name, 0.0) / cost, rows.get(name, 0.0) / cost, of_dearest
                 yield _Limit(exposure, budget, whose is None, is_shared_out, *shares)
+
+
+def _in_classes(analyst: str, recent: list[Entry], cohorts: Cohorts | _Flat) -> list[Peers]:
+    classes: dict[Hashable, Peers] = defaultdict(Peers)
+    for at, (_, whose, asked, _) in enumerate(recent):
+        if found := cohorts.likeness(asked.question, asked.names):
+            classes[whose == analyst, asked.pattern, found[0]].add(at, asked, found[1])
+    return [*classes.values()]
 
 
 def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:

@@ -59,6 +59,7 @@ class Loader:
         self._seen: Manifest | None = None
         self._looked_at = -math.inf
         self._is_stopping = False
+        self._begun = self._ended = 0  # loads
 
     def source(self) -> Source:
         """A site waits out settings that it cannot read, since the last ones may name the wrong table."""
@@ -159,6 +160,11 @@ class Loader:
             return False
         return True
 
+    def rest_from_now(self) -> Callable[[], bool]:
+        """Gives whether no load has run since this call. One may take most of the site's memory."""
+        ended = self._ended
+        return lambda: self._begun == ended
+
     @property
     def source_hangs(self) -> bool:
         return self._changes.hangs
@@ -227,7 +233,11 @@ class Loader:
         """Loads the parts that are `listed`, or else a lone file."""
         state = self._changes.state(source)
         with self._alone(waits=False), self._faults.remembered(omop.key_of(state, source, listed)):
-            manifest = self._read(source)
+            self._begun += 1
+            try:
+                manifest = self._read(source)
+            finally:
+                self._ended += 1
             if listed:
                 if checksums(manifest.parts) != checksums(listed.parts) or self.manifest() != listed:
                     raise self._not_refreshed(listed)

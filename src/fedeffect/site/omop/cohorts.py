@@ -18,14 +18,12 @@ from fedeffect.data.omop.manifest import RULES, Allowance, Problem, Unusable
 from fedeffect.data.omop.store import Store, held
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source, TableError, Unreadable
-from fedeffect.exact.message import canonical_json
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
 from fedeffect.site.tasks.memory import MB, give_back
 from fedeffect.site.tasks.workspaces import bytes_under, tasks_at_once, threads
 from fedeffect.study.omop.design import Design
 from fedeffect.support import checkpoints
-from fedeffect.support.caching import once_for_each
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
 
@@ -51,11 +49,6 @@ def versions_in(folder: Path) -> list[str]:
         with suppress(FileNotFoundError):
             used[each.name] = each.stat().st_mtime_ns
     return sorted(used, key=used.__getitem__, reverse=True)
-
-
-@once_for_each
-def _design_key(cohort: StoredCohort) -> bytes:
-    return canonical_json(cohort.manifest.design)
 
 
 class Cohorts:
@@ -129,11 +122,11 @@ class Cohorts:
         """Gives a design's cohort as last compiled, or else as it is now. It may have lost its history."""
 
         @cache
-        def latest() -> dict[bytes, StoredCohort]:
+        def latest() -> dict[str, StoredCohort]:
             kept = filter(None, map(self._columns, reversed(self.versions())))
-            return {_design_key(cohort): cohort for cohort in kept}
+            return {cohort.manifest.design.digest: cohort for cohort in kept}
 
-        return lambda design: latest().get(canonical_json(design)) or self.compiled(design, policy)
+        return lambda design: latest().get(design.digest) or self.compiled(design, policy)
 
     @contextmanager
     def _turn(self, state: str, at_once: int) -> Iterator[float]:
@@ -165,6 +158,9 @@ class Cohorts:
                 if isinstance(error, Unreadable):
                     error.is_lasting = True
                 raise
+
+    def free_memory(self) -> None:
+        self._opened = {}
 
     def doubt(self) -> None:
         """Deletes any open cohort that is damaged. It is compiled again, if its source is still the same."""

@@ -6,8 +6,9 @@ Analysts name their own columns, so two columns count as one if their concept se
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache, lru_cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from cachetools import LRUCache, cached
@@ -32,9 +33,20 @@ _shared: Callable[[Any], Any] = lru_cache(16_384)(lambda value: value)
 
 
 @cached(LRUCache(1024), key=lambda question: xxh3_128_digest(json.encode(question)), lock=threading.Lock())
-def _accounted_sets(question: Question) -> tuple[tuple[str | None, int], ...]:
-    """Cached, since each check reads those of every recent study."""
-    return tuple(map(_shared, accounted_sets(question)))
+def _outline(question: Question) -> tuple[Design, tuple[tuple[str | None, int], ...]]:
+    """Its design, and the sets in its account. Cached, since each check reads those of every recent study."""
+    return design_of(question), _shared(tuple(map(_shared, accounted_sets(question))))
+
+
+def free_memory() -> None:
+    _outline.cache_clear()
+
+
+class _Past(NamedTuple):
+    question: Question  # which keeps its id in use
+    cohort: StoredCohort | None
+    """None if it is gone, and can no longer be compiled."""
+    accounted: tuple[tuple[str | None, int], ...]
 
 
 class _Meanings:
@@ -77,6 +89,15 @@ class _Meanings:
         self.most_events = int(np.bincount(rows).max(initial=1))
         """The most outcomes with a setting that any one patient has. It moves no more of them for her."""
         self.rules = tuple(rule for rule in design.rules if rule != columns.NO_PRIOR_OUTCOME)
+        self._of_columns: dict[frozenset[str], Hashable] = {}
+
+    def of_columns(self, names: frozenset[str]) -> Hashable:
+        """All that decides which of these columns count as another cohort's."""
+        if names not in self._of_columns:
+            marks = (each for each in self.marks.items() if each[0] in names or each[0] in self.settings)
+            said = _shared(frozenset(marks)), _shared(frozenset(self.settings.items()))
+            self._of_columns[names] = *said, self.most_events
+        return self._of_columns[names]
 
 
 _meanings_of = once_for_each(_Meanings)
@@ -87,7 +108,7 @@ class PastCohorts:
 
     def __init__(self, cohort: StoredCohort, find: Callable[[Design], StoredCohort]) -> None:
         self._cohort, self._find = cohort, find
-        self._found: dict[bytes, StoredCohort | None] = {}
+        self._found: dict[int, _Past] = {}
         self.version = cohort.version
 
     def column(self, name: str) -> Column:
@@ -122,6 +143,14 @@ class PastCohorts:
 
         return linked
 
+    def likeness(self, question: Question, names: frozenset[str]) -> tuple[Hashable, Column] | None:
+        """What is equal for questions whose columns of these names are linked alike, and its own table."""
+        if (cohort := self._cohort_of(question)) is None:
+            return None
+        return (_meanings_of(cohort).of_columns(names), _compare_the_same(cohort, self._cohort)), _column(
+            cohort, ""
+        )
+
     def close_calls(self, question: Question, counts: range) -> list[_Concepts]:
         """The concepts of each of a study's sets whose patients number one of these counts.
 
@@ -140,20 +169,19 @@ class PastCohorts:
         if (cohort := self._cohort_of(question)) is None:
             return {}
         hashes, concepts = cohort.provenance.set_hashes, _meanings_of(cohort).concepts
-        sets = ((name, size) for name, size in _accounted_sets(question) if name and name in concepts)
+        sets = ((name, size) for name, size in self._past(question).accounted if name and name in concepts)
         return {(hashes[name], size): (concepts[name], ACCOUNT_COST / size) for name, size in sets}
 
     def _cohort_of(self, question: Question) -> StoredCohort | None:
-        """None if it is gone, and can no longer be compiled."""
-        if (key := json.encode(question)) not in self._found:
-            design = design_of(question)
-            try:
-                self._found[key] = (
-                    self._cohort if design == self._cohort.manifest.design else self._find(design)
-                )
-            except Unusable:
-                self._found[key] = None
-        return self._found[key]
+        return self._past(question).cohort
+
+    def _past(self, question: Question) -> _Past:
+        if id(question) not in self._found:
+            (design, accounted), cohort = _outline(question), None
+            with suppress(Unusable):
+                cohort = self._cohort if design == self._cohort.manifest.design else self._find(design)
+            self._found[id(question)] = _Past(question, cohort, accounted)
+        return self._found[id(question)]
 
 
 def _whole(table: str | None) -> _Concepts:

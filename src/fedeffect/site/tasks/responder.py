@@ -4,6 +4,7 @@ Only the thread that holds the turn, which is the lock in `threads`, may call it
 """
 
 import dataclasses
+import gc
 import json
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -42,6 +43,7 @@ from fedeffect.site.declaring import declarations_of, loading_guesses
 from fedeffect.site.events import Events, fault
 from fedeffect.site.home import RecordLost, SiteHome
 from fedeffect.site.loading.loader import Loader
+from fedeffect.site.omop import past
 from fedeffect.site.omop.cohorts import Cohorts, DesignCohorts
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import PastCohorts
@@ -279,6 +281,7 @@ class Responder:
             self._events.log("damaged", file=str(damage.path))
             self.loader.doubt()
             self._cohorts.doubt()
+            self._budget.free_memory()
             self._workspaces.discard(damage.path)
             raise
 
@@ -304,10 +307,15 @@ class Responder:
         self._outbox.shrink(limit_bytes // _OUTBOX_SHARE)
         self._workspaces.shrink(limit_bytes - limit_bytes // _OUTBOX_SHARE, in_use)
 
-    def free_memory(self) -> None:
+    def free_memory(self, *, wholly: bool) -> None:
+        """What it knows of earlier studies takes long to read again, so goes only if it frees `wholly`."""
         self._workspaces.free_memory()
-        self._budget.free_memory()
         self.cores.rest(0)
+        if wholly:
+            self._budget.free_memory()
+            self._cohorts.free_memory()
+            past.free_memory()
+            gc.collect()
         give_back()
 
     def drop_old_tables(self, published: Collection[str] = ()) -> None:

@@ -207,7 +207,7 @@ class Worker:
         policy = self.policy()
         watch.resources = resources = policy.resources
         if job.alone or (len(self.in_hand) == 1 and memory_share(resources) > ROOM_FOR_TWO):
-            self.responder.free_memory()
+            self.responder.free_memory(wholly=job.alone)
         lent = replace(policy, resources=replace(resources, cores=1)) if job.frugal else policy
         may_seal_later = False
         try:
@@ -246,7 +246,7 @@ class Worker:
         self, job: Job, request: bytes, policy: Policy, committee: Committee, watch: "_Watch"
     ) -> ProposedSummary | ProposedRefusal:
         """A lack of memory costs time, unless the task cannot fit the site's limit even on its own."""
-        task = job.task
+        task, was_at_rest = job.task, self.responder.loader.rest_from_now()
 
         @contextmanager
         def aside() -> Iterator[None]:
@@ -270,7 +270,7 @@ class Worker:
                     seating=committee.seating,
                 )
         except MemoryError as error:
-            if job.frugal:
+            if job.frugal and was_at_rest():
                 if not memory.is_over_limit(error, policy.resources.memory_mb):
                     raise
                 reason = "The study needs more memory than the site allows."

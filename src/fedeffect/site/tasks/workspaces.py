@@ -74,7 +74,7 @@ def checkpoint_for(resources: Resources, wanted: Callable[[], bool]) -> Callable
             return
         if not wanted():
             raise Abandoned
-        if memory_share(resources) > 1:
+        if memory_share(resources) > 1 and room_bytes(resources) < 0:  # what is free is not held against it
             raise OverLimit
         due_at = now + _LOOK_EVERY_S
 

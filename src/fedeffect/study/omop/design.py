@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec import UNSET, Struct, UnsetType
 
+from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.definitions import Definitions, is_helper, with_helpers
@@ -51,6 +52,10 @@ class Design(Struct, frozen=True, dict=True):
     @cached_property
     def definitions(self) -> Definitions:
         return Definitions(self.concepts)
+
+    @cached_property
+    def digest(self) -> str:
+        return sha256(canonical_json(self))
 
     @property
     def named(self) -> list[str]:
