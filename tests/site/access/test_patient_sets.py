@@ -1,9 +1,12 @@
 """The patient sets agree with plain arrays, and spare a check from reading earlier studies again."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedeffect.site.access import patient_sets
 from fedeffect.site.access.budget import Budget
 from fedeffect.site.access.exposure import Regression
 from fedeffect.site.access.patient_sets import Movers, PatientSets
@@ -21,6 +24,42 @@ def test_overlaps_and_cells_are_those_of_plain_arrays():
     assert np.array_equal(sets.cells.overlaps, 1 * members @ members.T)
     every = np.arange(len(sets.cells.sizes))
     assert np.array_equal(sets.cells.overlaps_within(every, np.arange(20)), sets.cells.overlaps)
+
+
+def test_sets_that_have_left_memory_are_the_same_before_and_after_a_restart(tmp_path, monkeypatch):
+    for name, value in {"_HELD_BYTES": 300, "_PIECE_BYTES": 64, "_SLICE_ENTRIES": 2000}.items():
+        monkeypatch.setattr(patient_sets, name, value)
+    random, held, filed = np.random.default_rng(0), PatientSets(), PatientSets(tmp_path / "sets")
+    groups = [np.flatnonzero(random.random(200 + 9 * at) < random.random()) for at in range(60)]
+    for at, group in enumerate([*groups, groups[3], groups[50]]):
+        earlier, plain = filed.cells, held.cells
+        assert filed.add(group) == held.add(group)
+        for one, other in (earlier, plain), (filed.spanning(filed.cells), held.spanning(held.cells)):
+            every, some = np.arange(len(one.sizes)), np.arange(len(one.overlaps))[::7]
+            assert np.array_equal(one.overlaps, other.overlaps)
+            assert np.array_equal(one.overlaps_within(every, np.arange(len(one.overlaps))), one.overlaps)
+            assert sorted(one.in_any(every[::3], some)) == sorted(other.in_any(every[::3], some))
+            assert one.leverages == pytest.approx(other.leverages, abs=1e-4)
+        if at % 5 == 0:
+            filed.note_work(1e9)
+            filed = PatientSets(filed.file)
+    assert filed.cells.bits.shape[1] == 1 and [*tmp_path.iterdir()] == [filed.file]
+
+
+def test_a_checks_memory_does_not_grow_with_the_sets_of_earlier_studies(tmp_path, monkeypatch):
+    """Nearly every patient has a cell of her own, as at a large site after a week."""
+    monkeypatch.setattr(patient_sets, "_HELD_BYTES", 1 << 16, raising=False)
+    random, sets, regressions, peaks = np.random.default_rng(0), PatientSets(tmp_path / "sets"), [], []
+    tracemalloc.start()
+    for count in 40, 120:
+        for at in range(count):
+            place = ((sets.add(np.flatnonzero(random.random(100_000) < 0.5)), 1.0),)
+            if at % 8 == 0:  # a check keeps one for each column
+                regressions.append(Regression(sets, {Movers(place, place): (1.0, 1.0)}, (), 0.08))
+                regressions[-1].largest(1)
+        peaks.append(tracemalloc.get_traced_memory()[1])
+    tracemalloc.stop()
+    assert peaks[1] < 1.2 * peaks[0]
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -1,16 +1,17 @@
 """The privacy budget over studies that each have a cohort of their own."""
 
-from itertools import combinations, product
+from itertools import combinations, cycle, islice, product
 
 import numpy as np
 import pytest
 
 from benchmarks.privacy import switchers
-from fedeffect.disclosure.cost import Cost
+from fedeffect.disclosure.cost import Cost, expected_cost
 from fedeffect.exact.message import canonical_json
-from fedeffect.site.access.budget import Budget
-from fedeffect.site.access.exposure import Reading
-from fedeffect.site.access.groups import Sums
+from fedeffect.site.access.budget import Budget, Check
+from fedeffect.site.access.exposure import Exposure, Reading
+from fedeffect.site.access.groups import Asked, Sums
+from fedeffect.site.access.policy import Approval, Policy
 from fedeffect.site.database import Database
 from fedeffect.site.omop.past import PastCohorts
 from fedeffect.study.omop.design import design_of
@@ -66,6 +67,46 @@ def pair(target, comparator, **changes):
 def with_main(outcome, **changes):
     others = [each for each in OUTCOMES if each != outcome]
     return cdm.study(concepts=OUTCOMES, outcome=outcome, secondary_outcomes=others, **changes)
+
+
+def test_studies_that_are_read_together_get_the_verdicts_and_exposures_that_they_would_apart(
+    tmp_path, monkeypatch
+):
+    """Three analysts' pairs, with two main outcomes, and some that are aimed at the oldest patient."""
+    tables, cohorts, questions = hospital(300).write(tmp_path / "cdm"), {}, []
+    for at, (target, comparator) in enumerate(islice(cycle(combinations(DRUGS[:4], 2)), 20)):
+        outcome, *others = ("ulcer", "bleed", "nail") if at % 7 == 6 else OUTCOMES
+        document = cdm.study(
+            concepts=OUTCOMES | {"target": [target], "comparator": [comparator]},
+            outcome=outcome,
+            secondary_outcomes=others,
+            seed=at,
+            **({"cohort": "age < 100 OR prior_nail"} if at % 2 else {}),
+        )
+        questions.append(question := parse_study(document).question())
+        if (design := design_of(question).digest) not in cohorts:
+            cohorts[design] = cdm.compiled(tables, tmp_path, document)
+
+    def campaign():
+        ledger, policy, found = Budget(Database(":memory:")), Policy(approval=Approval(budget=1.5)), []
+        for at, question in enumerate(questions):
+            table = PastCohorts(cohorts[design_of(question).digest], lambda past: cohorts[past.digest])
+            found.append(ledger.admission(str(at % 3), question, Check(table, policy), 231 * (at % 3 == 0)))
+            cost = expected_cost(question) * (1 + at / 100)
+            ledger.charge(str(at), str(at % 3), question, cost, policy, found[-1].noise)
+        return found
+
+    def noted(exposure):
+        exposures.append(largest(exposure))
+        readings.append(len(exposure._readings))
+        return exposures[-1]
+
+    largest, exposures, readings = Exposure.largest, [], []
+    monkeypatch.setattr(Exposure, "largest", noted)
+    together, (exposed, read), exposures, readings = campaign(), (exposures, readings), [], []
+    monkeypatch.setattr(Asked, "pattern", property(lambda _: object()))
+    assert together == campaign() and exposed == pytest.approx(exposures, rel=1e-6)
+    assert len({each.action for each in together}) > 1 and sum(read) < sum(readings)
 
 
 @pytest.mark.parametrize("people", [300, 1500])

@@ -59,6 +59,43 @@ def answer(request, *rest):
     return real(request, *rest)
 e.answer = answer
 """
+SEED_1_LEAVES_GARBAGE = """
+import gc, fedeffect.site.answers as e
+real = e.answer
+gc.disable()
+def answer(request, site, table, limits, workspace):
+    workspace.checkpoint()
+    if e.header_of(request).question.seed == 1:
+        found = real(request, site, table, limits, workspace)
+        cycle = [b"x" * 2**28]
+        cycle.append(cycle)
+        return found
+    return real(request, site, table, limits, workspace)
+e.answer = answer
+"""
+THE_LAST_TRY_MEETS_A_LOAD = """
+import time, fedeffect.site.answers as e, fedeffect.site.loading.loader as loader
+from fedeffect.support.checkpoints import OverLimit
+real, read, tries, stopped = e.answer, loader.Loader._read, [], []
+def greedy(*arguments):
+    hoard = b"x" * 2**28 * bool(tries)
+    while tries and not stopped:
+        time.sleep(0.02)
+    return read(*arguments)
+def answer(request, site, table, limits, workspace):
+    tries.append(request)
+    if len(tries) == 1:
+        raise OverLimit
+    print("try", len(tries), file=sys.stderr, flush=True)
+    try:
+        while len(tries) == 2:
+            workspace.checkpoint()
+            time.sleep(0.02)
+    finally:
+        stopped.append(True)
+    return real(request, site, table, limits, workspace)
+e.answer, loader.Loader._read = answer, greedy
+"""
 SEEDS_NEVER_END = """
 import time, fedeffect.site.answers as e, fedeffect.site.tasks.scheduler as scheduler
 real, scheduler.LONG_S, scheduler.LAG_S = e.answer, 0.3, 0.3
@@ -138,6 +175,22 @@ async def test_a_wide_study_is_declined_before_it_passes_the_memory_limit(site):
     status = Path(f"/proc/{site.process.pid}/status").read_text()
     peak, mapped = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) >> 10 for name in ("VmHWM", "RssFile"))
     assert peak - mapped < 330
+
+
+async def test_a_study_is_not_declined_for_what_another_left_behind(site):
+    site.home.policy_file.write_text(ALLOW_ALL + "memory_mb = 300")
+    site.start(SEED_1_LEAVES_GARBAGE)
+    for seed in 1, 2:
+        assert (await site.script.ask(f"s{seed}", first_step(question(seed=seed)))).route == "summary"
+
+
+async def test_a_study_is_not_declined_for_the_memory_that_loading_a_table_takes(site):
+    site.home.policy_file.write_text(ALLOW_ALL + "memory_mb = 300")
+    site.start(THE_LAST_TRY_MEETS_A_LOAD)
+    site.script.post("s", first_step(question()))
+    await until(lambda: "try 2" in site.events)
+    site.replace_table(patients(seed=1))
+    assert (await site.script.answer("s")).route == "summary"
 
 
 @pytest.mark.parametrize("cores", [1, 2])
