@@ -205,10 +205,9 @@ class Regression:
             return 0.0
         cells, spent = self._patients.cells, [_at(share, each) for each in self._constant.values()]
         costs = spent @ self._weights([each.seen for each in self._constant])
-        present = cells.in_any(np.arange(len(cells.sizes)), self._sets[costs > 0])
-        return float(
-            max(((is_in @ costs).max() for _, is_in in cells.memberships(present, self._sets)), default=0)
-        )
+        sets, costs = self._sets[costs > 0], costs[costs > 0]
+        present = cells.in_any(np.arange(len(cells.sizes)), sets)
+        return float(max(((is_in @ costs).max() for _, is_in in cells.memberships(present, sets)), default=0))
 
     def _present(self) -> tuple[Cells, Indices, Indices]:
         """The cells as they now are, those that may be exposed, and those that are left out."""

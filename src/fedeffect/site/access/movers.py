@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from itertools import filterfalse
 from typing import Any, NamedTuple
 
@@ -41,7 +41,7 @@ class Reader:
 
     def __init__(self, sets: PatientSets, min_cell: int) -> None:
         self._sets, self._min_cell = sets, min_cell
-        self._numbers: Callable[..., Indices] = lru_cache(2)(self._numbers_in)
+        self._numbers: Callable[..., Indices] = lru_cache(2)(partial(_numbers_in, sets))
         self._rows = lru_cache(2)(structural_zeros.Rows)
 
     def name(self, column: Column, group: Group) -> str:
@@ -124,14 +124,15 @@ class Reader:
             return self._sets.add(self._numbers(column.table, column.by_row)[patients])
         return self._sets.add(patients + column.table.rows * column.by_row)
 
-    def _numbers_in(self, cohort: Table, by_row: bool) -> Indices:
-        """A row is known by its patient, and its place among her rows."""
-        is_first = first_rows(keys := cohort.keys(0, cohort.rows))
-        if not by_row:
-            return self._sets.numbers(keys[is_first])
-        places = np.arange(len(keys)) - np.flatnonzero(is_first)[is_first.cumsum() - 1]
-        distinct, of_row = np.unique(mix(mix(keys) + places.astype(np.uint64)), return_inverse=True)
-        return self._sets.numbers(distinct)[of_row]
+
+def _numbers_in(sets: PatientSets, cohort: Table, by_row: bool) -> Indices:
+    """A row is known by its patient, and its place among her rows."""
+    is_first = first_rows(keys := cohort.keys(0, cohort.rows))
+    if not by_row:
+        return sets.numbers(keys[is_first])
+    places = np.arange(len(keys)) - np.flatnonzero(is_first)[is_first.cumsum() - 1]
+    distinct, of_row = np.unique(mix(mix(keys) + places.astype(np.uint64)), return_inverse=True)
+    return sets.numbers(distinct)[of_row]
 
 
 @once_for_each

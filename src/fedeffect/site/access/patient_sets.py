@@ -36,7 +36,7 @@ RIDGE = 1e-4
 """Added to each set's size in the leverages, since sets are often sums of others."""
 
 _SLICE_ENTRIES = 1 << 19  # memberships that are unpacked at once
-_HELD_BYTES, _PIECE_BYTES = 16 << 20, 1 << 18  # of bits: in memory, and in one read of the others
+_HELD_BYTES, _PIECE_BYTES = 16 << 20, 1 << 20  # of bits: in memory, and in one read of the others
 _MOST_SETS, _MOST_NAMES = 3072, 300_000  # past which most have expired; judgements, which bound the memory
 _WORK_PER_SAVE = 10  # so that saving takes at most a tenth of the time that it would spare a restart
 
@@ -69,7 +69,7 @@ class _Filed:
         for near in np.split(wanted, np.flatnonzero(np.diff(wanted // (_PIECE_BYTES // width))) + 1):
             first, stop = int(near[0]), int(near[-1]) + 1
             read = self._sums.read(self._path, first * width, (stop - first) * width)
-            found.append(read.reshape(-1, width)[near - first])
+            found.append(read.reshape(-1, width).take(near - first, axis=0))
         return np.concatenate(found)
 
     def pieces(self) -> Iterator[Bits]:
@@ -93,15 +93,18 @@ class Cells(NamedTuple):
         wanted = np.zeros(len(self.overlaps), bool)
         wanted[np.asarray(sets, np.intp)] = True
         used = np.flatnonzero(mask := np.packbits(wanted))
-        found = [some[(bits[:, used] & mask[used]).any(axis=1)] for some, bits in self._packed(cells, 8)]
+        found = [some[(bits[:, used] & mask[used]).any(axis=1)] for some, bits in self._packed(cells)]
         return np.concatenate([cells[:0], *found])
 
     def memberships(
         self, cells: Indices, sets: Indices | slice = slice(None)
     ) -> Iterator[tuple[Indices, NDArray[np.float32]]]:
         """Some of the cells at a time, in any order, with a 1 for each of the sets that each is in."""
+        step = _SLICE_ENTRIES // (len(self.overlaps) + 8)
         for some, bits in self._packed(cells):
-            yield some, np.unpackbits(bits, axis=1, count=len(self.overlaps))[:, sets].astype(np.float32)
+            for at in range(0, len(some), step):
+                is_in = np.unpackbits(bits[at : at + step], axis=1, count=len(self.overlaps))
+                yield some[at : at + step], is_in[:, sets].astype(np.float32)
 
     def filed_in(self, folder: Path) -> "Cells":
         """With no bits in memory. The sets must fill whole bytes."""
@@ -110,18 +113,18 @@ class Cells(NamedTuple):
         def pieces() -> Iterator[Bits]:
             nonlocal done
             yield np.zeros(width, np.uint8)
-            for some, bits in self._packed(np.arange(len(rows)), 8):
+            for some, bits in self._packed(np.arange(len(rows))):
                 rows[some], done = np.arange(done, done + len(some)), done + len(some)
                 yield bits
 
         return self._replace(bits=self.bits[:, :0].copy(), rows=rows, filed=_Filed(folder, width, pieces()))
 
-    def _packed(self, cells: Indices, slices: int = 1) -> Iterator[tuple[Indices, Bits]]:
-        step = slices * _SLICE_ENTRIES // (len(self.overlaps) + 8)
+    def _packed(self, cells: Indices) -> Iterator[tuple[Indices, Bits]]:
+        step = 8 * _PIECE_BYTES // (len(self.overlaps) + 8)
         if self.filed:
             cells = cells[np.argsort(self.rows[cells], kind="stable")]
         for some in (cells[at : at + step] for at in range(0, len(cells), step)):
-            bits = self.bits[some]
+            bits = self.bits.take(some, axis=0)
             yield some, np.hstack([self.filed.rows(self.rows[some]), bits]) if self.filed else bits
 
     def overlaps_within(self, cells: Indices, sets: Indices) -> NDArray[np.float64]:
