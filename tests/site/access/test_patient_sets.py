@@ -48,7 +48,8 @@ def test_sets_that_have_left_memory_are_the_same_before_and_after_a_restart(tmp_
 
 def test_a_checks_memory_does_not_grow_with_the_sets_of_earlier_studies(tmp_path, monkeypatch):
     """Nearly every patient has a cell of her own, as at a large site after a week."""
-    monkeypatch.setattr(patient_sets, "_HELD_BYTES", 1 << 16, raising=False)
+    for name in "_HELD_BYTES", "_PIECE_BYTES":  # in scale with this table
+        monkeypatch.setattr(patient_sets, name, 1 << 16)
     random, sets, regressions, peaks = np.random.default_rng(0), PatientSets(tmp_path / "sets"), [], []
     tracemalloc.start()
     for count in 40, 120:
