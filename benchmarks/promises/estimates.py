@@ -286,6 +286,20 @@ def twins(record: Record) -> list[list[Version]]:
     return [group for group in groups.values() if len(group) > 1]
 
 
+def struck_twins(record: Record) -> list[Version]:
+    """The versions with a twin that were under way while a coordinator had a fault."""
+    zero, sent = record.began.unix, record.first_sent()
+    return [
+        version
+        for group in twins(record)
+        for version in group
+        if any(
+            sent[version.posed.title] < each.ended - zero and each.start - zero < version.call.end
+            for each in record.episodes
+        )
+    ]
+
+
 def faults_change_no_digest(record: Record) -> Iterator[str]:
     """With no site missing from any round, an estimate is a function of the question and the rows."""
     for group in twins(record):

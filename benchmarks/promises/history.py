@@ -47,6 +47,22 @@ def never_stale(record: Record) -> Iterator[str]:
                     )
 
 
+def rounds_never_go_back(record: Record) -> Iterator[str]:
+    """Only a new plan, for a misfit that a coordinator logged, puts a pending study back in the queue."""
+    for study, sightings in record.sightings().items():
+        places = [
+            (call, (seen.progress.plan, seen.progress.round)) for call, seen in sightings if seen.progress
+        ]
+        places.sort(key=lambda each: each[0].end)
+        ends = [call.end for call, _ in places]
+        furthest = [*itertools.accumulate((place for _, place in places), max)]
+        for call, place in places:
+            if (earlier := bisect.bisect_left(ends, call.start)) and place < (known := furthest[earlier - 1]):
+                yield f"{study}: {record.when(call)} saw the plan and round {place}, after {known}"
+        if places and furthest[-1][0] > 1 and record.discarded and study not in record.discarded.studies:
+            yield f"{study} was planned again, though its plan had no misfit"
+
+
 def never_lost(record: Record) -> Iterator[str]:
     """Clients ask only for studies and versions that they have been told of, so any 404 is a loss."""
     for call in record.calls:

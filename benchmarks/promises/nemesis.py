@@ -19,7 +19,7 @@ from benchmarks.promises import fleet as fleets
 from benchmarks.promises.faults import Strike
 from benchmarks.promises.fleet import Fleet
 from benchmarks.promises.nodes import Host, Node
-from benchmarks.promises.record import EPISODES, LOGS, Episode
+from benchmarks.promises.record import EPISODES, LOGS, SEATING_S, Episode
 from benchmarks.promises.workload import Workload
 from fedeffect.identity.addresses import Replica
 from fedeffect.identity.pki import MEMBER_DAYS
@@ -30,7 +30,6 @@ from fedeffect.site.home import SiteHome
 from fedeffect.wire import routes
 
 FOREVER_S = 1e9
-MOST_ENCORES, LEAST_TWINS = 8, 2
 GUESTS = 2
 TIGHT_BUDGET = 0.05
 """Under the cost of one study at a small site, so that the last analyst's studies pass it there. The site
@@ -77,7 +76,8 @@ async def torment(out: Path, trial: Trial, settings: run.Settings) -> Fleet:
             nemesis = Nemesis(fleet, members, trial, settings, out, guests, ports.claim_in_a_row(3))
             async with asyncio.TaskGroup() as group:
                 approving = group.create_task(nemesis.approve())
-                await run.record(fleet, out, nemesis.strike, settings)
+                last = nemesis.strike_last if trial.encore else None
+                await run.record(fleet, out, nemesis.strike, settings, last)
                 approving.cancel()
             (out / LOGS).mkdir()
             for site in members[trial.coordinators :]:
@@ -177,23 +177,28 @@ class Nemesis:
             for lane in range(task_threads):
                 group.create_task(self._impair(self._sites[lane::task_threads], random.Random(draw.random())))
             await self._until_served_by(self._founders)
+            witness = group.create_task(workload.witness())
             for kind in self._trial.kinds:
                 if time.monotonic() < deadline:
                     await self._episode(kind, draw)
             self._healed.set()
+            await asyncio.sleep(SEATING_S)  # so that the next witness is sealed
+            witness.cancel()
         for site in self._sites:
             site.signal(signal.SIGCONT)
         # One digest is owed only where no site missed a round, so the last faults stop no site.
-        # Damage can still make one miss a round, so they repeat until there are digests to compare.
         async with asyncio.TaskGroup() as group:
             damage = group.create_task(faults.damage(Strike(self._sites, [], FOREVER_S, random.Random(0))))
-            for _ in range(MOST_ENCORES):
-                for kind in self._trial.encore:
-                    await self._episode(kind, draw)
-                if len(workload.shaped_by_all()) >= LEAST_TWINS:
-                    break
+            witness = group.create_task(workload.witness())
+            for kind in self._trial.encore:
+                await self._episode(kind, draw)
             damage.cancel()
+            witness.cancel()
         self._calm.set()
+
+    async def strike_last(self) -> None:
+        """It comes almost at once, since the study that it is to strike is short."""
+        await self._episode("kill", random.Random(self._settings.seed), calm_s=(0.3, 0.3))
 
     async def approve(self) -> None:
         """Once the faults are over, each hospital approves the studies that its privacy budget holds."""
@@ -206,8 +211,8 @@ class Nemesis:
                     with suppress(operator.NotFound):
                         await asyncio.to_thread(operator.approve, site.home, held.study)
 
-    async def _episode(self, kind: str, draw: random.Random) -> None:
-        await asyncio.sleep(draw.uniform(1, 4))
+    async def _episode(self, kind: str, draw: random.Random, calm_s: tuple[float, float] = (1, 4)) -> None:
+        await asyncio.sleep(draw.uniform(*calm_s))
         every = self._coordinators
         minority = draw.sample(every, draw.choice([1, 1, len(every) // 2]))
         victims = every if kind.endswith("-all") else minority

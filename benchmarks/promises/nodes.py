@@ -176,8 +176,14 @@ class Host(Node):
         self.signal(signal.SIGSTOP, helpers=True)
         await asyncio.to_thread(self._forget_unsynced)
 
+    def _own_disk(self) -> Path:
+        """With no image mounted there, a fault would strike the disk of the whole machine."""
+        if not self.home.is_mount():
+            raise RuntimeError(f"{self.home} is not a disk of its own")
+        return self.home
+
     def _forget_unsynced(self) -> None:
-        folder = os.open(self.home, os.O_RDONLY)
+        folder = os.open(self._own_disk(), os.O_RDONLY)
         fcntl.ioctl(folder, _EXT4_SHUTDOWN, struct.pack("I", _WITHOUT_FLUSHING))
         os.close(folder)
         self.signal(signal.SIGKILL, helpers=True)
@@ -188,10 +194,10 @@ class Host(Node):
 
     async def stall_disk(self, seconds: float) -> None:
         stall = f'fsfreeze -f "$0" && sleep {seconds}; fsfreeze -u "$0"'
-        await asyncio.to_thread(_run, "sh", "-c", stall, self.home)
+        await asyncio.to_thread(_run, "sh", "-c", stall, self._own_disk())
 
     async def fill_disk(self, seconds: float) -> None:
-        filler = self.home / "filler"
+        filler = self._own_disk() / "filler"
         await asyncio.to_thread(_run, "sh", "-c", '! fallocate -l 9G "$0" 2>/dev/null', filler)
         await asyncio.sleep(seconds)
         await asyncio.to_thread(filler.unlink)

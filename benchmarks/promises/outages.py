@@ -72,6 +72,8 @@ def by_fault(record: Record) -> Iterator[str]:
         start, ended, whole = each.start - zero, each.ended - zero, each.whole - zero
         during = [call for call in calls if call.end > start and start - SLOW_S < call.start < ended]
         after = [call for call in calls if ended <= call.start < whole + SLOW_S]
+        if not during:
+            continue
         longest = [max((call.end - call.start for call in some), default=0) for some in (during, after)]
         waits[each.kind, len(each.victims)].append((*longest, whole - ended))
     yield f"{'fault':16} victims times | during: median worst over 2 s | on return: the same | whole after"

@@ -29,7 +29,7 @@ class Question:
 
 
 def questions(world: synth.World) -> list[Question]:
-    return [*own(world), *near(world), *further(world)]
+    return [*own(world), *near(world), *further(world), alone(world)]
 
 
 def document_of(among: Sequence[Question], posed: Posed) -> dict[str, Any]:
@@ -53,6 +53,11 @@ def near(world: synth.World) -> list[Question]:
         Question(replace(first, modifiers=first.modifiers[:1], profiles=())),
         Question(replace(first, cohort=(*first.cohort, OLDER))),
     ]
+
+
+def alone(world: synth.World) -> Question:
+    """The first question, of one site. No round can close without it, whatever befalls it."""
+    return Question(world.study, {"sites": {"exclude": [site.name for site in world.sites[1:]]}})
 
 
 def further(world: synth.World) -> list[Question]:

@@ -95,6 +95,8 @@ class Totals(Part, frozen=True):
 
 
 class Standing(Part, frozen=True):
+    plan: int = 1
+    round: int = 0
     delays: dict[str, str] = msgspec.field(default_factory=dict)
 
 

@@ -39,9 +39,13 @@ class Settings:
 
 
 async def record(
-    fleet: Fleet, out: Path, faults: Callable[[Workload], Awaitable[None]], settings: Settings
+    fleet: Fleet,
+    out: Path,
+    faults: Callable[[Workload], Awaitable[None]],
+    settings: Settings,
+    last_fault: Callable[[], Awaitable[None]] | None = None,
 ) -> None:
-    """Keep the network under load until `faults` returns."""
+    """Keep the network under load until `faults` returns. The `last_fault` strikes a lone study."""
     out.mkdir(parents=True, exist_ok=True)
     founders = fleet.home("auditor").network().by_name
     await asyncio.to_thread(clean.copy_tables, fleet.world, tables := out / "tables", founders)
@@ -70,6 +74,8 @@ async def record(
                 async with asyncio.timeout(settings.patience_s):
                     await workload.repeat_in_calm()
                 await _settle(caller, settings.patience_s)
+                async with asyncio.timeout(settings.patience_s):
+                    await workload.ask_every_site(last_fault)
             _enter(recorder, "sweeping")
             with suppress(TimeoutError):
                 await _sweep(caller, settings.patience_s)

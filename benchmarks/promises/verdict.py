@@ -11,6 +11,7 @@ from benchmarks.promises.record import Record
 OF_THE_RECORD = (
     history.never_lost,
     history.never_stale,
+    history.rounds_never_go_back,
     history.one_study_a_key,
     history.one_ending,
     history.exports_are_logged,
@@ -76,7 +77,8 @@ def extent(record: Record) -> Iterator[str]:
     )
     sent = [line for lines in record.sent.values() for line in lines]
     yield (
-        f"{sum(map(len, estimates.twins(record)))} versions compared with a twin's digest; "
+        f"{sum(map(len, estimates.twins(record)))} versions compared with a twin's digest, "
+        f"{len(estimates.struck_twins(record))} of them made during a fault; "
         f"{sum(len(audit.due) for audit in record.audits.values())} summaries recomputed; "
         f"{len(sent)} in the sites' logs, {sum(line.recovered for line in sent)} of them lost and recovered"
     )

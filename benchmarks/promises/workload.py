@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import random
 import secrets
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from benchmarks.promises import questions
 from benchmarks.promises.calls import Caller, Recorder, connect
 from benchmarks.promises.fleet import Fleet
-from benchmarks.promises.record import Call, Posed, Stalled
+from benchmarks.promises.record import Call, Posed, Seen, Stalled
 from fedeffect.coordinator.state.records import study_id
 from fedeffect.identity.home import Home
 from fedeffect.wire import api, study_api
@@ -44,7 +44,8 @@ class Workload:
         self._questions = questions.questions(fleet.world)
         own, near = len(questions.own(fleet.world)), len(questions.near(fleet.world))
         self._asked = [0, *range(own, own + near)] if repeats else [*range(own)]
-        self._further = [*range(own + near, len(self._questions))]
+        *self._further, self._alone = range(own + near, len(self._questions))
+        self._own_seeds = itertools.count(1 << 30)  # beyond those that are drawn
         self._repeats = repeats
         self._keys = map(f"{secrets.token_hex(3)}-{{}}".format, itertools.count())
         self._strict: list[Posed] = []
@@ -68,23 +69,49 @@ class Workload:
             yield self._probe(prober, kind, lane)
         yield self._watch_own_stalls()
 
-    def shaped_by_all(self) -> list[Posed]:
-        """The published studies of which no site missed a round."""
-        seen = filter(None, map(self._recorder.latest.get, self._submitted))
-        return [self._posed[each.title] for each in seen if each.versions and not each.missed_planning]
+    async def witness(self) -> None:
+        """Keeps a study of one site pending. Unlike any other, it is sure to be owed one digest."""
+        async with connect(self._recorder, "submitter", self._fleet.analysts()[1]) as caller:
+            while True:
+                await self._finish(caller, await self._ask(caller, self._alone, next(self._own_seeds)))
 
     async def repeat_in_calm(self) -> None:
-        """Give a twin to each study that all sites shaped, or its digest would be compared with none.
-
-        One more study waits for every site, so each has caught up before its log is read.
-        """
-        last = Posed(title="", key="", question=0, seed=self._random.randrange(1 << 30))
-        distinct = {(posed.question, posed.seed): posed for posed in [*self.shaped_by_all(), last]}
-        for posed, home in zip(distinct.values(), itertools.cycle(self._fleet.analysts())):
-            key = next(self._keys)
-            self._recorder.write(twin := Posed(title=key, key=key, question=posed.question, seed=posed.seed))
+        """Give a twin to each study that all its sites shaped, or its digest would be compared with none."""
+        seen = filter(None, map(self._recorder.latest.get, self._submitted))
+        shaped = [self._posed[each.title] for each in seen if each.versions and not each.missed_planning]
+        distinct = dict.fromkeys((posed.question, posed.seed) for posed in shaped)
+        for (question, seed), home in zip(distinct, itertools.cycle(self._fleet.analysts()[:-1])):
             async with connect(self._recorder, "submitter", home) as caller:
-                await caller.insist("submit", body=self._body(twin))
+                await self._ask(caller, question, seed)
+
+    async def ask_every_site(self, fault: Callable[[], Awaitable[None]] | None) -> None:
+        """A study waits for every site, so each has caught up before its log is read.
+
+        With a fault to strike it, it also gets a twin. They are alone in the network, so a site seldom misses
+        a round of either. If one does, that study is asked again.
+        """
+        async with connect(self._recorder, "submitter", self._fleet.analysts()[1]) as caller:
+            for seed in self._own_seeds:
+                study = await self._ask(caller, 0, seed)
+                if fault:
+                    await fault()
+                if not ((await self._finish(caller, study)).missed_planning and fault):
+                    break
+            while fault and (await self._finish(caller, await self._ask(caller, 0, seed))).missed_planning:
+                pass
+
+    async def _ask(self, caller: Caller, question: int, seed: int) -> str:
+        """Submits a study that waits for all its sites."""
+        key = next(self._keys)
+        posed = self._note(Posed(title=key, key=key, question=question, seed=seed))
+        (seen,) = (await caller.insist("submit", body=self._body(posed))).answer.seen
+        self._submitted.append(seen.study)
+        return seen.study
+
+    async def _finish(self, caller: Caller, study: str) -> Seen:
+        while _state(await caller.insist("show", study, wait_s=5)) == "pending":
+            pass
+        return self._recorder.latest[study]
 
     async def _submitter(self, home: Home, asked: list[int]) -> None:
         async with connect(self._recorder, "submitter", home) as caller:
@@ -163,8 +190,7 @@ class Workload:
         cancels = self._random.random() < 0.15
         with suppress(TimeoutError):
             async with asyncio.timeout(self._random.expovariate(1 / 5) if cancels else WATCH_S):
-                while _state(await caller.insist("show", study, wait_s=5)) == "pending":
-                    pass
+                await self._finish(caller, study)
         latest = self._recorder.latest
         self._left = [left for left in self._left if latest[left].state == "pending"]
         if cancels or (latest[study].state == "pending" and len(self._left) >= MOST_LEFT_PENDING):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.promises import outages, verdict
 from benchmarks.promises.estimates import Counts, late_sites_only_add
+from benchmarks.promises.history import rounds_never_go_back
 from benchmarks.promises.record import (
     FILE,
     Answer,
@@ -30,6 +31,7 @@ from benchmarks.promises.record import (
     Sent,
     SiteEntry,
     Stalled,
+    Standing,
     SubgroupEntry,
     TableOne,
     Totals,
@@ -523,6 +525,19 @@ def test_a_site_with_too_few_patients_counts_neither_way():
     found = verdict.violations(Record.of(lines.values()), truth)
     assert not found["coverage_is_honoured"]
     assert found["only_chosen_sites_answer"], "its log has a Score summary"
+
+
+@pytest.mark.parametrize(
+    ("plan", "round", "logged", "is_sound"),
+    [(1, 7, (), True), (1, 0, ("late",), False), (2, 0, ("late",), True), (2, 0, (), False)],
+)
+def test_a_pending_study_goes_back_to_the_queue_only_for_a_new_plan(plan, round, logged, is_sound):
+    def shown(at, **place):
+        return call("show", at, "late", replace(seen("late"), progress=Standing(**place)))
+
+    lines = [sound()["began"], sound()["posed"], Discarded(logged)]
+    lines += [shown(10, plan=1, round=7), shown(20, plan=plan, round=round)]
+    assert (not any(rounds_never_go_back(Record.of(lines)))) == is_sound
 
 
 def test_overlapping_slow_probes_are_one_gap():

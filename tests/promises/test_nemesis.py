@@ -12,4 +12,5 @@ async def test_every_promise_holds_through_kills_pauses_and_bad_disks(tmp_path):
     record = Record.of(read_lines(tmp_path))
     found = verdict.violations(record, estimates.Counts.of_each_question(fleet.world))
     assert {name: sentences for name, sentences in found.items() if sentences} == {}
-    assert estimates.twins(record)
+    compared = {len(each.sites(*estimates.CONTRIBUTED)) for each in estimates.struck_twins(record)}
+    assert compared >= {1, len(fleet.world.sites)}
