@@ -11,6 +11,7 @@ from fedeffect.coordinator.services import receipts
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import packs
 from fedeffect.exact.message import sha256
+from fedeffect.identity.pki import Identity
 from fedeffect.wire.site_api import Enquiry
 from tests.coordinator.test_answers import open_round, open_score
 from tests.coordinator.test_sealed_rounds import version, waiting_for
@@ -165,3 +166,27 @@ def test_a_slice_is_its_summary_at_every_length(count):
     slices = packs._slices("", [(str(at), len(content)) for at, content in enumerate(contents)])
     pack = msgpack.encode(contents)
     assert [pack[part.start :][: part.size] for part in slices.values()] == contents
+
+
+def test_a_coordinator_that_syncs_a_score_answer_after_its_study_has_closed_does_not_keep_it(simulated):
+    """Its envelopes must go when the study closes, as those of the others do."""
+
+    @simulated
+    async def _(net):
+        site, task, summary = await open_score(net)
+        site.reaches = [(driver := net.driver_of(task.study)).name]
+        ledger = next(each for each in net.world.machines.values() if each is not driver).run.ledger
+        copy_files, resumed = ledger.copy_files, asyncio.Event()
+
+        async def held_up(*arguments):
+            lost = await copy_files(*arguments)
+            await resumed.wait()
+            return lost
+
+        ledger.copy_files = held_up
+        await site.send(task, summary)
+        await net.analyst.call(lambda c: c.studies.cancel(Identity("operator", "op"), task.study))
+        await asyncio.sleep(1)
+        resumed.set()
+        await asyncio.sleep(1)
+        assert not any(notebook.entries for notebook in net.notebooks.values())

@@ -200,6 +200,8 @@ class Segments:
             if lost := await self._ledger.copy_files(_files(held), segment.holder):
                 self._store.lose(round, lost)
                 raise Unavailable("a summary has been lost")
+            for entry in held:  # the round may have been pruned meanwhile, and only what is held is pruned
+                self._store.settle(entry)
             await self._store.log.secure(held)
         return [replace(entry, parcel=None) for entry in held]
 
