@@ -215,6 +215,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [overload](overload.md) | Coordinators under a long queue |
 | [release-0.5.0](release-0.5.0.md) | What release 0.5.0 met and missed |
 | [release-check-of-0.5.0](release-check-of-0.5.0.md) | The check of release 0.5.0 |
+| [release-check-of-0.7.0](release-check-of-0.7.0.md) | The check of release 0.7.0 |
 | [waiting-to-seal](waiting-to-seal.md) | A small site while the coordinators change |
 | [what-a-newcomer-misread](what-a-newcomer-misread.md) | Pages that said something false |
 | [tests-on-one-draw](tests-on-one-draw.md) | Which tests rested on one draw of the noise, and which showed a real loss? |
