@@ -94,6 +94,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [table-one-weights](table-one-weights.md) | Why did Table 1 and the balance of histories misstate the weighted arms? |
 | [a-week-of-a-year](a-week-of-a-year.md) | What can be said of a hospital that sees little of the horizon? |
 | [allowances-that-fade](allowances-that-fade.md) | How do the allowances for barred patients and cut values avoid switching on by chance? |
+| [probes-of-waves](probes-of-waves.md) | How do profiles' intervals notice a ripple in three or four modifiers (W16, W46)? |
 | [steps-in-profiles](steps-in-profiles.md) | How do profiles find a step from the sums of smooth features? |
 | [local-spreads](local-spreads.md) | How does `borrowed` cover small hospitals that differ? |
 

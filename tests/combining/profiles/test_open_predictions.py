@@ -39,7 +39,7 @@ def test_a_sites_profiles_follow_an_interaction_that_is_its_own():
     assert coverage(finished, profiles, product, "site_0") > 0.8
 
 
-@known("W46: no allowance is made for a ripple in four modifiers")
+@known("W46: the probes notice a ripple in four modifiers in only half of the studies")
 def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
     names = ["age", "x", "y", "z"]
 
@@ -51,3 +51,20 @@ def test_a_ripple_in_four_modifiers_is_mostly_covered_in_a_large_study():
     for seed in range(10):
         finished = run(sites, covariates=names, modifiers=names, features=None, seed=seed)
         assert coverage(finished, profiles, ripple) > 0.75
+
+
+@known("W46: the features have too few products of three modifiers, and what they miss is too faint to probe")
+def test_an_effect_that_levels_off_in_the_sum_of_four_modifiers_is_covered():
+    names = ["age", "x", "y", "z"]
+
+    def effect(columns):
+        return 0.5 * np.tanh(0.7 * sum(columns[name] for name in names))
+
+    def covered(seed):
+        sites = network(
+            [30_000] * 2, lambda r, n, _: {name: r.normal(size=n) for name in names[1:]}, effect, seed
+        )
+        return coverage(run(sites, covariates=names, modifiers=names, features=None), profiles, effect)
+
+    profiles = dict(zip(names, np.random.default_rng(0).uniform(-1, 1, (4, 200)), strict=True))
+    assert np.mean([*map(covered, range(4))]) > 0.93

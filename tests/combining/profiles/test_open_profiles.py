@@ -16,9 +16,9 @@ def placed(random, rows, at):
     return {"site": np.full(rows, at)}
 
 
-def ripple_coverage(rows, seed=7):
+def ripple_coverage(rows, seed=7, speed=3):
     def ripple(columns):
-        return np.sin(3 * columns["age"]) * np.sin(3 * columns["y"]) * np.sin(3 * columns["z"])
+        return np.sin(speed * columns["age"]) * np.sin(speed * columns["y"]) * np.sin(speed * columns["z"])
 
     sites = network(
         [rows] * 2, lambda r, n, at: dict(zip("yz", r.normal(size=(2, n)), strict=True)), ripple, seed
@@ -32,9 +32,17 @@ def ripple_coverage(rows, seed=7):
     return np.mean(list(map(covers, found, truths)))
 
 
-@known("W16: too few rows fall in each cell of a grid of three modifiers")
 def test_a_ripple_in_three_modifiers_is_covered():
     assert ripple_coverage(6000) > 0.9
+
+
+def test_a_slow_ripple_in_three_modifiers_is_covered_in_every_study():
+    assert min(ripple_coverage(6000, seed, speed=2) for seed in range(4)) > 0.8
+
+
+@known("W16: the ripple is quicker than the waves that so few rows can probe")
+def test_a_quick_ripple_in_three_modifiers_is_covered():
+    assert np.mean([ripple_coverage(6000, seed, speed=4) for seed in range(3)]) > 0.9
 
 
 def test_a_ripple_in_three_modifiers_is_mostly_covered_in_a_large_study():

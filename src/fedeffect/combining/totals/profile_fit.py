@@ -249,9 +249,8 @@ class ProfileFit:
         squares = float(linalg.dot(left, left))
         if squares < _PROBES_CHANCE * by_chance:
             return 0.0
-        return float(
-            (squares - by_chance) / probes.count * probes.cells / np.square(scores.rows * scores.scales[-1])
-        )
+        excess = (squares - by_chance) / probes.count
+        return float(excess * probes.dilution / np.square(scores.rows * scores.scales[-1]))
 
     def _values_at(self, bins: Mapping[Trait, Bins]) -> Floats:
         return self.sums.features.units(bins)[self.places].T / UNIT

@@ -16,7 +16,8 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.exact.maths import Floats, exp, floats, log
+from fedeffect.exact import linalg
+from fedeffect.exact.maths import Floats, cos, exp, floats, log, normal_cdf, total
 from fedeffect.exact.random import Stream
 from fedeffect.exact.rows import Shorts, unpack
 from fedeffect.exact.table_products import FACTORS, TableProducts
@@ -43,9 +44,16 @@ _TRIPLE_COST, _SUBGROUP_COST = 4.0, 2.0
 _PROBES = 24
 _PROBED = 4  # leading numbers
 _ROWS_IN_CELL = 150
-_LEAST_CELLS = 20
+_LEAST_CELLS, _MOST_CELLS = 20, 8191 / 8
 _NORMAL_BREADTH = 2 * math.sqrt(math.pi)
 """Two normal scores share a narrow cell as often as if they were even over this range."""
+_IN_WAVES = 0.5
+"""Of a ripple's variance, about so much lies in the waves that the probes sum."""
+_SLOW_IN_PAIR = 2  # an order
+_STEPS_IN_WAVE = 3
+_MOST_STEPS = {3: 30, 4: 12}  # by the count of numbers, so that a pattern fits 16 bits
+_WIDENED = 1.15
+"""A number's steps are even in its rank under a normal law that is so much wider than its own."""
 
 
 @dataclass(frozen=True)
@@ -87,7 +95,9 @@ class EffectFeatures:
         if is_lean:
             products = (each for each in products if all(trait.column for trait in each.traits))
         self.features = (*plain, *bends, *products)
-        self.probes = Probes(numbers[:_PROBED], rows / _ROWS_IN_CELL, seed)
+        cells = min(rows / _ROWS_IN_CELL, _MOST_CELLS)
+        probes = WaveProbes if len(numbers) > 2 and cells >= _LEAST_CELLS else CellProbes
+        self.probes: WaveProbes | CellProbes = probes(numbers[:_PROBED], cells, seed)
         self.size = len(self.features) + self.probes.count
 
     @cached_property
@@ -132,7 +142,7 @@ class EffectFeatures:
 
     @cached_property
     def products(self) -> TableProducts:
-        """Its tables are a constant, each trait's shapes, and the probes' signs."""
+        """Its tables are a constant, each trait's shapes, and the probes."""
         shapes: dict[Trait, dict[Shape, None]] = {trait: {} for trait in self.traits}
         for feature in self.features:
             for trait, shape in zip(feature.traits, feature.shapes, strict=True):
@@ -146,19 +156,19 @@ class EffectFeatures:
         factors += [[1 + len(pairs) + probe] for probe in range(self.probes.count)]
         padded = [each + [0] * (FACTORS - len(each)) for each in factors]
         return TableProducts(
-            [np.ones((1, 1), np.float32), *tables, self.probes.signs()], padded, UNIT * self.scales
+            [np.ones((1, 1), np.float32), *tables, self.probes.table()], padded, UNIT * self.scales
         )
 
 
-class Probes:
-    """Random signs on a grid of the numbers. Each catches 1 / `cells` of any pattern that the grid shows."""
+class CellProbes:
+    """Random signs on a grid of two numbers. Each catches 1 / `dilution` of any pattern that it shows."""
 
     _PATTERNS = 8191  # a prime, so that cells which share one lie far apart
 
     def __init__(self, numbers: Sequence[NumberTrait], cells: float, seed: int) -> None:
         """One number needs none, since its bends are finer than its cells would be."""
         self.traits = tuple(numbers)
-        self.cells = min(cells, self._PATTERNS / 8)
+        self.dilution = cells
         self.count = _PROBES if len(numbers) > 1 and cells >= _LEAST_CELLS else 0
         self._seed = seed
 
@@ -170,15 +180,84 @@ class Probes:
         )
         return np.asarray(cells - cells // self._PATTERNS * self._PATTERNS)
 
-    def signs(self) -> NDArray[np.float32]:
+    def table(self) -> NDArray[np.float32]:
         """(patterns, probes)."""
         bits = unpack(Stream(self._seed, "probes").bits((self._PATTERNS, 1)), 0, self.count)
         return 2 * bits.astype(np.float32) - 1
 
     @cached_property
     def _cell_of_bin(self) -> Bins:
-        width = _NORMAL_BREADTH / exp(log(self.cells) / len(self.traits))
+        width = _NORMAL_BREADTH / exp(log(self.dilution) / len(self.traits))
         return np.append(0, 1 + np.floor((SCORES - SCORES[0]) / width)).astype(np.intp)
+
+
+class WaveProbes:
+    """Sums, with random signs, of about `most` products of three or four numbers' cosines.
+
+    As many cells would keep only a fifth of a ripple. journal/probes-of-waves.md has the trials.
+    """
+
+    count = _PROBES
+
+    def __init__(self, numbers: Sequence[NumberTrait], most: float, seed: int) -> None:
+        self.traits = tuple(numbers)
+        self._most = most
+        self._seed = seed
+
+    @property
+    def dilution(self) -> float:
+        """A pattern's variance, over what each probe catches of it."""
+        return float(total(self._powers)) / _IN_WAVES
+
+    def patterns(self, bins: Mapping[Trait, Bins]) -> Bins:
+        """Each row's place in `table`."""
+        cells = np.zeros(len(bins[self.traits[0]]), np.int16)
+        for trait in self.traits:
+            cells = cells * (self._steps + 1) + self._step_of_bin.take(bins[trait])
+        return cells
+
+    def table(self) -> NDArray[np.float32]:
+        """(patterns, probes). A row is as long as one of signs, unless blanks leave it no product."""
+        bits = unpack(Stream(self._seed, "probes").bits((len(self._powers), 1)), 0, self.count)
+        values = (2 * floats(bits) - 1) * np.sqrt(self._powers)[:, None]
+        waves = self._waves()
+        for _ in self.traits:  # each turns the first axis from orders into steps, and puts it last
+            values = linalg.matmul(values.reshape(len(waves), -1).T, waves)
+        values = values.reshape(self.count, -1)
+        sizes = np.sqrt(total(values * values, 0) / self.count)
+        return (values / np.where(sizes, sizes, 1.0)).T.astype(np.float32, "C")
+
+    @cached_property
+    def _of_orders(self) -> Floats:
+        """How far each order of a number counts, from the constant on. The last counts in part."""
+        orders = float(exp(log(self._most) / len(self.traits)))
+        return np.minimum(orders - np.arange(math.ceil(orders)), 1.0)
+
+    @cached_property
+    def _powers(self) -> Floats:
+        """How far each product counts. None is spent on single numbers or slow pairs, which are fitted."""
+        orders = np.indices([len(self._of_orders)] * len(self.traits)).reshape(len(self.traits), -1)
+        numbers = np.count_nonzero(orders, axis=0)
+        is_fitted = (numbers < 2) | ((numbers == 2) & (orders.max(axis=0) <= _SLOW_IN_PAIR))
+        return floats(math.prod(self._of_orders[orders]) * ~is_fitted)
+
+    def _waves(self) -> Floats:
+        """(orders, a blank and the steps): a constant, and cosines that are standardised over patients."""
+        shares = np.bincount(self._step_of_bin[1:] - 1, exp(-SCORES * SCORES / 2), self._steps)
+        shares /= total(shares)
+        ranks = (np.arange(self._steps) + 0.5) / self._steps
+        waves = cos(math.pi * np.arange(1, len(self._of_orders))[:, None] * ranks)
+        waves -= linalg.matvec(waves, shares)[:, None]
+        waves /= np.sqrt(linalg.matvec(waves * waves, shares))[:, None]
+        return np.vstack([np.ones(1 + self._steps), np.pad(waves, ((0, 0), (1, 0)))])
+
+    @cached_property
+    def _steps(self) -> int:
+        return min(_STEPS_IN_WAVE * len(self._of_orders), _MOST_STEPS[len(self.traits)])
+
+    @cached_property
+    def _step_of_bin(self) -> Shorts:
+        return np.append(0, 1 + np.floor(normal_cdf(SCORES / _WIDENED) * self._steps)).astype(np.int16)
 
 
 def _products(traits: Sequence[Trait], room: int) -> Iterator[Feature]:
