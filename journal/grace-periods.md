@@ -54,11 +54,25 @@ A patient's clones already counted as one in the variance. Each line has the mea
 
 Fitting censoring with the clones' weights was our first guess, and was not built: with 3% lost each day, the gap was no larger than with few lost. Sixty draws of `grace-mixed` and of `grace-same-day` from before the last change covered 98% and 97%, and their hazard ratios 97% and 95%.
 
+## Long periods (W81)
+
+A sick patient who declines on each of seven days can stand for hundreds who started. No patient may move a sum by more than a few deviations of its noise, so her weight is cut.
+The table applies a study's own limit to the pooled analysis's weights, in two samples of 100,000 patients. The studies had 8,000.
+
+| Days of grace | The limit | The largest weight | The controls' weighted events that are cut |
+|--:|--:|--:|--:|
+| 2 | 25 | 65 | 0.8 and 1.2% |
+| 6 | 28 | 191 and 441 | 4.2 and 6.9% |
+
+The risk difference has an outcome model to restore some of that, and the hazard ratio has none. The limit is a multiple of the noise, so it was not raised.
+
+The expected failure checks that share, since the bias itself is too faint for a quick test. The hazard ratio's gap from the pooled one was 0.60 ± 0.14 standard errors on seeds 0 to 7, and 0.11 ± 0.20 on twelve seeds from 80000.
+
 ## Open
 
 - A drug that is started because of the outcome, on its day, looks harmful. A check warns, and nothing corrects it.
 - Other records that come with an outcome on day 0 leak as its own did. The cure is to leave every day with a tie out of the model of starting, and not only those with no start.
-- With six days, the controls' weights add up to 1.03, and the privacy limit of about 28 cuts those of the sickest, which reach 100. Those lower the controls' risk by 1.2% and 2.8%. Twice the limit would give back only a third of the second.
+- [W81](#long-periods-w81): with six days, the controls' weights add up to 1.03, and the privacy limit of about 28 cuts those of the sickest, which reach 100. Those lower the controls' risk by 1.2% and 2.8%. Twice the limit would give back only a third of the second.
 - About 0.2 standard errors of bias is there in any order. We put it down to the lasso, and have not shown that.
 - The dense fits' noise is not raised for a patient's days. With 6 days, one patient moved an entry about twice as far as in a study with a landmark. Those sums are seen only in totals.
 - A site stores up to 32 histories for an entry. No large site was timed.

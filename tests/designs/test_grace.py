@@ -16,6 +16,7 @@ from fedeffect.exact.message import Message
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.local.inprocess import run_study
 from fedeffect.messages.learner.sparse.request import Request
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import header_of
 from fedeffect.messages.score.plan import CLIP_FACTOR
@@ -27,6 +28,7 @@ from fedeffect.study.omop.events import Cells
 from fedeffect.study.parse import parse_study
 from fedeffect.study.writing import as_written
 from tests.data.omop import records as cdm
+from tests.worlds.wards import known
 
 DAYS, NEVER = 3, 99
 ENTRY = {"event": "admission", "treatment": "target", "grace_days": DAYS}
@@ -236,3 +238,14 @@ def test_the_interval_allows_for_each_order_of_a_days_starts_and_events(tmp_path
     assert effect.high > pooled + error and effect.high - effect.estimate > 1.3 * (
         effect.estimate - effect.low
     )
+
+
+@known("W81: the limit on one patient's weight cuts that of the sickest who never start")
+def test_the_limit_on_weights_leaves_the_controls_their_events_after_six_days(tmp_path):
+    """It takes about 1% of them with two days of grace."""
+    care, world = grace.CARE["grace-week"], WORLDS["grace-week"]
+    run = run_study(parse_study(world.study), drawn(world, 0, tmp_path)[0])
+    limit = PooledScore.read(run.request).plan.headline.clip_bound[0]
+    rows = grace.hospital(np.random.default_rng(1), 100_000, care)[1].assign(site=0)
+    weights = grace.cloned(rows, care)[0][0, -1, rows.event <= rows.lost.clip(upper=grace.HORIZON)]
+    assert np.minimum(weights, limit).sum() > 0.98 * weights.sum()
