@@ -20,9 +20,9 @@ from benchmarks.accuracy.plasmode import comparison as plasmode
 from benchmarks.accuracy.records import Fit, Peers, Product
 from benchmarks.accuracy.trial import ORDINARY, WORLDS, Trial
 
-REAL_CASES = {"real": real.references, "ihdp": real.ihdp}
+PUBLIC_CASES = ("real", "ihdp", "plasmode")
 DEFAULT_CASES = tuple(case for case in CASES if not case.startswith("unseen"))
-SINGLE_RUNS = [*REAL_CASES, "plasmode", "doubleml"]
+SINGLE_RUNS = [*PUBLIC_CASES, "doubleml"]
 KINDS: dict[str, Kind] = {"product": Product, "pooled": Fit, "peers": Peers}
 _STYLES = {"met": "green", "near": "yellow", "missed": "bold red", "": ""}
 
@@ -68,7 +68,7 @@ def main(
     """Run the named cases, or all, and save STORE/figures.json and .md. Exits with 1 on a miss."""
     if shard and shard[0] >= shard[1]:
         raise click.BadParameter("I counts from 0, so it must be less than N.", param_hint="--shard")
-    if data is None and {*REAL_CASES, "plasmode"} & {*cases}:
+    if data is None and {*PUBLIC_CASES} & {*cases}:
         raise click.UsageError("real, ihdp and plasmode need --data, the folder of the public data sets.")
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
     records = Store(store)
@@ -97,9 +97,10 @@ def main(
     if shard or side:
         return
     figures = [figure for entry in plan for figure in _figures(records, *entry)]
-    for case, measure in REAL_CASES.items():
-        if data and (case in cases or not (cases or only)):
-            figures.extend(measure(data))
+    if data and ("real" in cases or not (cases or only)):
+        figures.extend(real.references(data, range(first_seed, first_seed + (draws or real.DRAWS)), workers))
+    if data and ("ihdp" in cases or not (cases or only)):
+        figures.extend(real.ihdp(data))
     if data and ("plasmode" in cases or not (cases or only)):
         seeds = range(first_seed, first_seed + (draws or plasmode.DRAWS))
         figures.extend(plasmode.figures(data, seeds, workers))

@@ -1,7 +1,10 @@
 """Public data with reference answers, split into sites. Each set's source is credited in docs/accuracy.md."""
 
+import multiprocessing
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +14,7 @@ import pyarrow as pa
 
 from benchmarks.accuracy.figures import Figure
 from benchmarks.accuracy.product import memory_table, predictions
-from fedeffect.combining.estimate.types import Estimate
+from fedeffect.combining.estimate.types import Estimate, Interval
 from fedeffect.local.inprocess import Run, run_study
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.parse import parse_study
@@ -28,6 +31,7 @@ class Reference:
     standard_error: float
 
 
+DRAWS = 24
 _IST = "AGE RSBP RDELAY SEX RCONSC RSLEEP RATRIAL RCT RVISINF RHEP24 RASP3 STYPE"
 _RHC = (
     "age edu das2d3pc surv2md1 aps1 scoma1 wtkilo1 temp1 meanbp1 resp1 hrt1 wblc1 sod1 pot1 crea1 bili1 alb1 "
@@ -98,23 +102,28 @@ def estimate_of(reference: Reference, data: Path, limits: Limits | None = None) 
     ).estimate
 
 
-def references(data: Path) -> Iterator[Figure]:
-    for name, reference in REFERENCES.items():
-        result = estimate_of(reference, data)
-        effect = np.array(
-            [result.effect.estimate, result.effect.low, result.effect.high] if result.effect else 3 * [np.nan]
-        )
-        distance, low, high = ((effect - reference.effect) / reference.standard_error).tolist()
-        yield Figure("real", name, "estimate", float(effect[0]))
-        yield Figure("real", name, "distance from the reference, in its SEs", abs(distance), at_most=1)
-        yield Figure(
-            "real",
-            name,
-            "width / reference's",
-            (high - low) / 3.92,
-            at_most=1.3 if name in ("ist", "rhc") else None,
-        )
-        yield Figure("real", name, "sites contributing", len(result.transfer.sites))
+def references(data: Path, seeds: range, workers: int) -> Iterator[Figure]:
+    """Means over studies of the same rows, each with its own seed and noise."""
+    with ProcessPoolExecutor(workers, multiprocessing.get_context("spawn")) as pool:
+        for name, reference in REFERENCES.items():
+            estimates, widths, sites = np.array([*pool.map(partial(_redrawn, reference, data), seeds)]).T
+            distances = (estimates - reference.effect) / reference.standard_error
+            for title, values, at_most in (
+                ("estimate", estimates, None),
+                ("distance from the reference, in its SEs", distances * np.sign(distances.mean()), 1),
+                ("width / reference's", widths, 1.3 if name in ("ist", "rhc") else None),
+                ("sites contributing", sites, None),
+            ):
+                mean, noise = float(values.mean()), float(values.std()) / max(len(seeds) - 1, 1) ** 0.5
+                yield Figure("real", name, title, mean, at_most=at_most, noise=noise, draws=len(seeds))
+
+
+def _redrawn(reference: Reference, data: Path, seed: int) -> tuple[float, float, int]:
+    seeded = replace(reference, study=reference.study | {"seed": seed})
+    result = estimate_of(seeded, data, Limits(secret=str(seed)))
+    effect = result.effect or Interval(np.nan, np.nan, np.nan)
+    width = (effect.high - effect.low) / (3.92 * reference.standard_error)
+    return effect.estimate, width, len(result.transfer.sites)
 
 
 def ihdp(data: Path) -> Iterator[Figure]:
