@@ -53,7 +53,7 @@ That trial showed that `test_it_agrees_more_closely_over_the_patients_own_other_
 **A sum for every product, with no random signs.** I expected far more power. By calculation there is next to none: the probes share 5% of a patient's length, so each sum's noise grows with their number.
 Noise is already 38% of a probe's variance at 12,000 rows. More length would widen every other profile.
 
-**The learner's own effect as a probe.** Its predicted effect did not vary at all in these worlds.
+**The learner's own effect as a probe.** Its predicted effect hardly varied in these worlds.
 
 ## What stays open
 

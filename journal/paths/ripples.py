@@ -1,4 +1,4 @@
-"""Coverage and width of 200 profiles, for jagged and for smooth effects: ripples.py FIRST_SEED DRAWS [WORLD]..."""
+"""ripples.py FIRST_SEED DRAWS SHAPE-NUMBERS-ROWS...: the coverage and width of 200 profiles."""
 
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -43,7 +43,9 @@ def trial(world, seed):
     sites = network(
         [int(rows) // 2] * 2, lambda r, n, _: {k: r.normal(size=n) for k in names[1:]}, effect, seed
     )
-    asked = MemoryTable.of(dict(zip(names, np.random.default_rng(seed).uniform(-1, 1, (4, 200)))))
+    asked = MemoryTable.of(
+        dict(zip(names, np.random.default_rng(seed).uniform(-1, 1, (4, 200)), strict=False))
+    )
     finished = run(sites, redrawn(seed), covariates=names, modifiers=names, features=None, seed=seed)
     allowed, plain = [], profile_fit.ProfileFit._probed
     profile_fit.ProfileFit._probed = lambda fit: allowed.append(plain(fit)) or allowed[-1]
@@ -61,7 +63,7 @@ if __name__ == "__main__":
         for world, found in results.items():
             covered, width, alarms = np.array([*found]).T
             print(
-                f"{world:18} covers {covered.mean():.0%}, least {covered.min():.0%}, width {width.mean():.3f},"
-                f" alarms {alarms.sum():.0f} of {draws}",
+                f"{world:18} covers {covered.mean():.0%}, least {covered.min():.0%},"
+                f" width {width.mean():.3f}, alarms {alarms.sum():.0f} of {draws}",
                 flush=True,
             )
