@@ -243,8 +243,8 @@ class WaveProbes:
 
     def _waves(self) -> Floats:
         """(orders, a blank and the steps): a constant, and cosines that are standardised over patients."""
-        shares = np.bincount(self._step_of_bin[1:] - 1, exp(-SCORES * SCORES / 2), self._steps)
-        shares /= total(shares)
+        masses = np.bincount(self._step_of_bin[1:] - 1, exp(-SCORES * SCORES / 2), self._steps)
+        shares = masses / total(masses)
         ranks = (np.arange(self._steps) + 0.5) / self._steps
         waves = cos(math.pi * np.arange(1, len(self._of_orders))[:, None] * ranks)
         waves -= linalg.matvec(waves, shares)[:, None]
