@@ -210,6 +210,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [fitting-panel](fitting-panel.md) | Fitting on a panel of sites, and on only enough rows |
 | [speed-of-0.5.0](speed-of-0.5.0.md) | Where the work on speed, operation and the console stands |
 | [baseline-risks](baseline-risks.md) | Hospitals whose baseline risks differ |
+| [late-entrants](late-entrants.md) | Censoring that the year of entry decides |
 | [heavy-loss](heavy-loss.md) | A secondary outcome under heavy loss to follow-up |
 | [many-machines](many-machines.md) | What only separate machines could show |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a study at full size, beside the hardware's limit |

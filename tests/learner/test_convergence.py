@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.learner.planning.newton import Quadratic
 from fedeffect.learner.search import newton
 from fedeffect.learner.site.open_parts import open_part
 from fedeffect.messages.protocol import Limits
@@ -69,3 +70,10 @@ def test_a_cost_that_follows_a_skewed_prior_cost_is_fitted_at_a_large_site(seed)
     sites = {"large": hospital(40_000), "small": hospital(20_000)}
     estimate = run(sites, covariates=[*NUMBERS, "prior"], features=None).estimate
     assert [site.status for site in estimate.sites] == ["included"] * 2 and covers(estimate.effect, -400)
+
+
+def test_holding_back_one_coefficient_does_not_throw_another():
+    curvature = np.array([[0.1, 3.0], [3.0, 1000.0]])  # as where sites have their own slopes on the first
+    quadratic = Quadratic(np.zeros(2), curvature @ [0.0, 10.0], curvature, np.zeros(2), is_linear=False)
+    step = quadratic.best(np.ones(2, bool))
+    assert np.abs(step).max() <= 5 and step[1] > 2

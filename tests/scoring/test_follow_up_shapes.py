@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedeffect.messages.score.plan import FINE_EDGES
+from fedeffect.scoring.totals import censoring, hazards
+from fedeffect.scoring.totals.clock import CONTINUOUS
 from tests.scoring.test_survival import near
 from tests.worlds.wards import EXACT, check, covers, entry, redrawn, run
 
@@ -78,6 +81,36 @@ def test_late_entrants_count_in_full_though_the_year_is_a_covariate():
     assert early.high - early.low < 0.02
     without = study(sites)
     assert without.bias_allowance < 0.005 and near(without.effect, treated - control)
+
+
+def test_a_risk_that_rests_on_late_entrants_is_no_surer_than_their_events_allow():
+    sites = {}
+    for at in range(2):
+        site = sites[f"site_{at}"] = hospital(30_000, at, to_the_extract)
+        is_rare = np.random.default_rng(at).random(30_000) > 0.75 * (site["year"] - 2018) / 4
+        site["treated"] = np.where(is_rare, site["treated"], 1.0)  # the drug grows more popular
+    rows = {name: np.concatenate([site[name] for site in sites.values()]) for name in site}
+    is_seen = (rows["treated"] == 0) & (rows["died"] == 1) & (rows["time"] <= HORIZON)
+    years, survival = rows["year"].astype(int) - 2018, 1 - rows["untreated risk"]
+    slopes = np.bincount(years, -survival * np.log(survival)) / len(years)
+    least = np.sqrt(np.sum(slopes**2 / np.bincount(years, is_seen)))  # if all but each year's level is known
+    control = study(sites, covariates=["severity", "year"]).arms.control.outcome
+    assert 0.9 < (control.high - control.low) / 3.92 / least < 1.5
+
+
+@pytest.mark.parametrize("pages", [[3000], [33_000, 33_000, 300]])
+def test_the_model_of_censoring_tells_apart_the_years_of_entry(pages):
+    random, fit = np.random.default_rng(0), censoring._ArmFit()
+    by_year = np.log([[0.02, 0.02, 1.0, 1.8, 6.0], [0.5] * 5])
+    for rows in pages:
+        entered, event = random.uniform(0, 5, rows), random.exponential(2, rows)
+        lived = np.minimum(np.minimum(event, (5 - entered) / 3), 1.0)
+        last, is_lost = np.ceil(lived * hazards.CELLS).astype(int), lived < np.minimum(event, 1.0)
+        fit.add(np.vstack([last, is_lost, np.ones(rows), by_year[:, entered.astype(int)]]))
+    accrued = fit.loss(CONTINUOUS).hazard.accrued(by_year)
+    for time in (0.2, 0.5, 0.8):
+        followed = np.clip(5 - np.arange(5) - 3 * time, 0, 1)
+        assert np.exp(-accrued[FINE_EDGES.index(time)]) == pytest.approx(followed, abs=0.1)
 
 
 def grave(severity, _, entered, __):

@@ -1,5 +1,7 @@
 """Censored outcomes, against known hazards and against the textbook estimator."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -44,7 +46,7 @@ def test_risk_curve_and_restricted_means_are_right_where_dropping_the_censored_i
 def test_either_the_censoring_model_or_the_event_models_may_be_wrong(sites, monkeypatch, wrong):
     def wrong_fit(*sample):
         right = fit_hazard(*sample)
-        return hazards.Hazard(right.centre, -right.slopes / 2, right.baseline / 3)
+        return dataclasses.replace(right, slopes=-right.slopes / 2, baseline=right.baseline / 3)
 
     fit_hazard = hazards.fit_hazard
     sound = run(sites, **SURVIVAL).estimate.arms.treated.outcome

@@ -26,7 +26,7 @@ from fedeffect.support import checked
 from fedeffect.support.disk import locked
 
 INDEX = "index"
-RULES = 3
+RULES = 1
 """Of loading. A release that could make another store of the same source raises it."""
 
 

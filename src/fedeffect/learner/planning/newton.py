@@ -27,6 +27,8 @@ _SHORT, _SHORT_IF_AMPLE, _AMPLE_ROWS = 0.2, 0.8, 200_000
 """A settled step, in any one coefficient. A chance that is on its way to 0 moves by about 1 each step, for
 next to no chi-squared. In fewer rows, a term that has just been kept also needs a fit with less noise."""
 _LONGEST_STEP = 2.5  # in one logistic coefficient. From a small chance, Newton overshoots by the odds ratio
+_TOLERATED_EXCESS = (0.0, 1.0, 1.0, 1.0, 1.0)
+"""At each holding back of a step. To hold one coefficient can throw another, which the rows hardly fix."""
 
 
 @dataclass(frozen=True)
@@ -78,10 +80,13 @@ class Quadratic:
         target = self.target[kept]
         start = self.at[kept]
         found = linalg.solve(matrix, target)
-        excess = np.maximum(np.abs(found - start) / _LONGEST_STEP - 1, 0.0) * (not self.is_linear)
-        if excess.any():
+        for tolerated in () if self.is_linear else _TOLERATED_EXCESS:
+            excess = np.maximum(np.abs(found - start) / _LONGEST_STEP - 1, 0.0)
+            if excess.max() <= tolerated:
+                break
             damping = excess / linalg.diagonal(linalg.inverse(matrix))
-            found = linalg.solve(matrix + np.diag(damping), target + damping * start)
+            matrix, target = matrix + np.diag(damping), target + damping * start
+            found = linalg.solve(matrix, target)
         coefficients = np.zeros(len(kept))
         coefficients[kept] = found
         return coefficients

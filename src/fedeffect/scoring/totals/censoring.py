@@ -31,6 +31,8 @@ from fedeffect.scoring.totals.risk_scores import RiskScore, Timed
 from fedeffect.study.conditions import Mask
 
 _PAGE_ROWS = 1 << 15
+_LEAST_LOSS = 0.02
+"""A hazard of censoring that is as good as none. The log of a far smaller one would sway every fit on it."""
 _LAST, _STRUCK, _IN_ARM, _INDICES = 0, 1, 2, slice(3, None)  # what an `_ArmFit` is told of each row
 _CENSORED, _EVENT = 0, 1  # their places among the `log_hazards`
 
@@ -42,7 +44,7 @@ def log_hazards(means: Mapping[str, Floats]) -> Floats:
 
 @fused
 def _log_hazards(*by_cause: Floats) -> Floats:
-    rates = np.stack(by_cause)
+    rates = np.stack([np.maximum(by_cause[_CENSORED], _LEAST_LOSS), *by_cause[1:]])
     leaving = np.maximum(total(rates, 0), 1e-6)
     lived = (1 - exp(-leaving)) / leaving
     return hazards.implied_log_hazards(rates * lived, lived)
@@ -70,16 +72,17 @@ class _ArmFit:
         shares = floats(self._sizes) / sum(self._sizes)
         slopes = total(floats([page.slopes for page in self._pages]) * shares[:, None, None], 0)
         baseline = total(floats([page.baseline for page in self._pages]) * shares[:, None], 0)
-        hazard = Hazard(self._pages[0].centre, slopes, baseline)
+        crude = total(floats([page.crude for page in self._pages]) * shares[:, None], 0)
+        hazard = replace(self._pages[0], slopes=slopes, baseline=baseline, crude=crude)
         return Loss.of(hazard, clock, self.leading[_INDICES], self.leading[_IN_ARM])
 
     def _fit_page(self) -> None:
         columns, self._waiting = np.hstack(self._waiting), []
         if not self._pages:
             self.leading = columns[:, :_PAGE_ROWS]
-        centre = self._pages[0].centre if self._pages else None
+        first = self._pages[0] if self._pages else None
         last, struck = columns[_LAST].astype(np.intp), columns[_STRUCK] > 0
-        self._pages.append(hazards.fit_hazard(columns[_INDICES], last, struck, _CENSORED, centre))
+        self._pages.append(hazards.fit_hazard(columns[_INDICES], last, struck, _CENSORED, first))
         self._sizes.append(max(len(last), 1))
 
 
@@ -176,7 +179,7 @@ class Censoring:
         return _represented(followed) / followed
 
     def uncensored(self, evening: Floats) -> Uncensored:
-        usual = surviving(floats([arm.hazard.baseline[:-1] for arm in self.arms]))
+        usual = surviving(floats([arm.hazard.usual[:-1] for arm in self.arms]))
         raised = evening.repeat(np.diff(EDGE_CELLS), axis=1)
         return Uncensored(self.clock, usual * raised, raised)
 

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.rows import Ending
 from fedeffect.exact import linalg
 from fedeffect.exact.fused import fused
-from fedeffect.exact.maths import Floats, exp, log, total
+from fedeffect.exact.maths import Floats, exp, floats, log, total
 from fedeffect.messages.score.plan import FINE_EDGES, USUAL_CUTS
 from fedeffect.study.conditions import Mask
 from fedeffect.support.caching import cached_property
@@ -25,11 +25,12 @@ CELLS = 1000
 """Follow-up is cut into this many cells. Within one, events count as coming before censoring."""
 _PIECE_ENDS = np.rint(np.multiply((0.0, *USUAL_CUTS, 1.0), CELLS)).astype(np.intp)
 """The last cell of each piece of follow-up, within which hazards are proportional."""
+_PIECES = _PIECE_ENDS.searchsorted(np.arange(CELLS + 1))
 EDGE_CELLS = np.rint(np.multiply(FINE_EDGES, CELLS)).astype(np.intp)
 _PRIOR_PRECISION = 10.0  # of each Cox slope, which steadies a fit with few events
 _MOST_STEPS = 12
 _STEPS_FOR_TIES = 3
-_MOST_LOG_RATIO = 6.0  # the limit on a log hazard ratio
+_LOG_RATIOS = -24.0, 6.0  # their limits, against the usual patient who is struck at that time
 _LEAST_CHANCE = 1e-5
 
 Cells = NDArray[np.intp]
@@ -53,11 +54,28 @@ def implied_log_hazards(chances: Floats, lived: Floats) -> Floats:
 
 @dataclass(frozen=True)
 class Hazard:
-    """In a cell of piece p, the hazard is the baseline's step x exp(slopes[p] . terms)."""
+    """In a cell of piece p, the hazard is the baseline's step x exp(slopes[p] . (terms - of_struck[p])).
+
+    Where only late entrants are censored, each piece strikes another kind of patient. Against any one
+    patient their ratios would all be at the limit, and no longer differ: journal/late-entrants.md.
+    """
 
     centre: Floats
-    slopes: Floats  # (pieces, terms)
+    of_struck: Floats  # (pieces, terms): the mean terms of those who are struck in each
+    slopes: Floats
     baseline: Floats  # cumulative, to the end of each cell
+    crude: Floats  # the same, of all who are at risk
+
+    @cached_property
+    def coefficients(self) -> Floats:
+        """(pieces, terms + 1, 1): the slopes, and then an intercept."""
+        return np.column_stack([self.slopes, -linalg.dot(self.slopes, self.of_struck)])[..., None]
+
+    @cached_property
+    def usual(self) -> Floats:
+        """As the baseline, for a patient at the centre."""
+        ratios = _limited(self.coefficients[:, -1, 0])
+        return np.add.accumulate(np.diff(self.baseline, prepend=0.0) * ratios[_PIECES])
 
     @cached_property
     def steps(self) -> Floats:
@@ -66,13 +84,13 @@ class Hazard:
 
     def accrued(self, indices: Floats) -> Floats:
         """(edges, rows): some rows' cumulative hazards."""
-        return at_edges(indices, self.centre[:, None], self.slopes[..., None], self.steps)[1]
+        return at_edges(indices, self.centre[:, None], self.coefficients, self.steps)[1]
 
 
 @fused
-def at_edges(indices: Floats, centre: Floats, slopes: Floats, steps: Floats) -> tuple[Floats, Floats]:
+def at_edges(indices: Floats, centre: Floats, coefficients: Floats, steps: Floats) -> tuple[Floats, Floats]:
     """(edges, rows): the hazard ratios and the cumulative hazards, from a `Hazard`'s fields."""
-    ratios = _ratios(_terms(indices, centre), slopes)[_PIECE_ENDS.searchsorted(EDGE_CELLS)]
+    ratios = _ratios(_terms(indices, centre), coefficients)[_PIECES[EDGE_CELLS]]
     return ratios, np.stack(list(accumulate(ratios * steps)))
 
 
@@ -83,38 +101,57 @@ def _terms(indices: Floats, centre: Floats) -> Floats:
 
 
 @fused
-def _ratios(centred: Floats, slopes: Floats) -> Floats:
-    """From slopes (pieces, terms, rows or 1)."""
-    linear = sum(slopes[:, at] * term for at, term in enumerate(centred))
-    return exp(np.clip(linear, -_MOST_LOG_RATIO, _MOST_LOG_RATIO))
+def _ratios(centred: Floats, coefficients: Floats) -> Floats:
+    """From coefficients (pieces, terms + 1, rows or 1)."""
+    return _limited(coefficients[:, -1] + sum(coefficients[:, at] * term for at, term in enumerate(centred)))
+
+
+def _limited(linear: Floats) -> Floats:
+    return exp(np.clip(linear, *_LOG_RATIOS))
 
 
 def _ratio(slopes: Floats, centred: Floats) -> Floats:
-    return _ratios(centred, slopes[None, :, None])[0]
+    return _ratios(centred, np.append(slopes, 0.0)[None, :, None])[0]
 
 
-def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, centre: Floats | None = None) -> Hazard:
+def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, like: Hazard | None = None) -> Hazard:
     """Cox models for grouped times, one for each piece of follow-up.
 
     Their slopes are drawn towards those for the whole of it, and those towards 1 on the `own` index alone.
     `last` is the last cell in which each patient is at risk, and `struck` marks those whose follow-up ended
-    there by this cause.
+    there by this cause. A fit that is `like` another has its centres, so that the two can be averaged.
     """
-    if centre is None:
-        centre = total(indices) / max(len(last), 1)
-    centred = _terms(indices, centre[:, None])
-    overall = _RiskSets(centred, last, struck).fit(np.eye(len(centred))[own])
-    slopes, jumps = [], np.zeros(CELLS + 1)
-    for before, end in pairwise([-1, *_PIECE_ENDS]):
+    centre = like.centre if like else total(indices) / max(len(last), 1)
+    centred, pieces = _terms(indices, centre[:, None]), _PIECES[last.clip(0)]
+
+    def mean_of(rows: Mask) -> Floats:
+        return floats(total(centred.compress(rows, axis=1)) / max(int(rows.sum()), 1))
+
+    of_all = mean_of(struck)
+    of_struck = (
+        like.of_struck
+        if like
+        else floats([mean_of(struck & (pieces == at)) for at in range(len(_PIECE_ENDS))])
+    )
+    everyone = _RiskSets(centred - of_all[:, None], last, struck)
+    overall = everyone.fit(np.eye(len(centred))[own])
+    slopes, jumps, crude = [], np.zeros(CELLS + 1), everyone.jumps(0 * overall)
+    for (before, end), usual in zip(pairwise([-1, *_PIECE_ENDS]), of_struck, strict=True):
         entered = last > before
-        sets = _RiskSets(centred.compress(entered, axis=1), last[entered], (struck & (last <= end))[entered])
+        terms = centred.compress(entered, axis=1) - usual[:, None]
+        sets = _RiskSets(terms, last[entered], (struck & (last <= end))[entered])
         slopes.append(sets.fit(overall))
         jumps[before + 1 : end + 1] = sets.jumps(slopes[-1])[before + 1 : end + 1]
     # Past the last patient the hazard is unknown, and its mean so far is a better guess than none.
     if (seen := int(last.max(initial=0))) and seen < CELLS:
-        slopes[_PIECE_ENDS.searchsorted(seen) + 1 :] = [overall] * int((_PIECE_ENDS[:-1] >= seen).sum())
-        jumps[seen + 1 :] = struck[last > 0].sum() / total(_ratio(overall, centred) * last)
-    return Hazard(centre, np.array(slopes), np.add.accumulate(jumps))
+        slopes[_PIECES[seen] + 1 :] = [overall] * int((_PIECE_ENDS[:-1] >= seen).sum())
+        moved = _limited(linalg.dot(floats(slopes), of_struck) - linalg.dot(overall, of_all))[
+            _PIECES[seen + 1 :]
+        ]
+        count = struck[last > 0].sum()
+        jumps[seen + 1 :] = moved * count / total(_ratio(overall, everyone.centred) * last)
+        crude[seen + 1 :] = count / last.sum()
+    return Hazard(centre, of_struck, floats(slopes), np.add.accumulate(jumps), np.add.accumulate(crude))
 
 
 @dataclass(frozen=True)

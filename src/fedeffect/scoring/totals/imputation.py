@@ -42,7 +42,7 @@ class Imputing:
         fits = [loss.hazard for loss in losses]
         self._models = {
             "centre": floats([fit.centre[:, None] for fit in fits]),
-            "slopes": floats([fit.slopes[..., None] for fit in fits]),
+            "slopes": floats([fit.coefficients for fit in fits]),
             "steps": floats([fit.steps for fit in fits]),
             "after": floats([loss.after for loss in losses]),
             "usual": floats([usual_middles(loss.hazard, loss.after) for loss in losses]),

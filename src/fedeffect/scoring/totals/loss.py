@@ -43,8 +43,8 @@ class Loss:
     def of(cls, hazard: Hazard, clock: Clock, indices: Floats, in_arm: Floats) -> "Loss":
         cumulative = hazard.accrued(indices[:, :_BALANCED_ROWS])
         proneness = log(middles(cumulative) + 1e-9)
-        at_edges = hazard.baseline[EDGE_CELLS]
-        within = clock.means(hazard.baseline) - at_edges[:-1]
+        at_edges = hazard.crude[EDGE_CELLS]
+        within = clock.means(hazard.crude) - at_edges[:-1]
         after = np.clip(within / (np.diff(at_edges) + 1e-9), 0, 1)[:, None]
         needed = usual_middles(hazard, after) / middles(surviving(cumulative), after)
         return cls(hazard, clock, after, needed, proneness, in_arm[:_BALANCED_ROWS])
@@ -52,7 +52,7 @@ class Loss:
     @cached_property
     def usual(self) -> Floats:
         """A usual patient's chance of being uncensored in each interval."""
-        return self.clock.means(surviving(self.hazard.baseline))
+        return self.clock.means(surviving(self.hazard.usual))
 
     def balanced(self, room: Floats) -> tuple[Floats, Floats]:
         """For each interval, if a row's two weights together may not pass its `room`: the steepness, and the
@@ -86,7 +86,7 @@ def _represented(
 
 def usual_middles(hazard: Hazard, after: Floats) -> Floats:
     """(intervals, 1): a usual patient's chance of being uncensored during each."""
-    return middles(surviving(hazard.baseline[EDGE_CELLS][:, None]), after)
+    return middles(surviving(hazard.usual[EDGE_CELLS][:, None]), after)
 
 
 def steepened(needed: Floats, steepness: Floats) -> Floats:

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.fused import fused
 from fedeffect.exact.linalg import dot, matmul, solve
-from fedeffect.exact.maths import Floats, floats, log, total
+from fedeffect.exact.maths import Floats, exp, floats, log, total
 from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score.plan import MOST_WEIGHT, Measure
 from fedeffect.messages.score.sealed import SLOPE_UNIT
@@ -36,6 +36,7 @@ _EVENTS_TO_RAISE = 10.0
 _CARRYING_ROWS = 1024
 """Of an arm, for each of many further outcomes. A `_Carrying` reads what is expected, so needs no events."""
 _LEAST_ACCRUED = 0.02
+_HEAVY_LOSS = 3.0  # the unit and the limit of a trait, which give a patient no more sway than its log does
 _LATEST = 2.0  # the most lateness, so that no trend is carried far beyond the events that show it
 _STEADYING_ROWS, _STEADYING_SHARE = 20.0, 0.01
 """The ridge on the slopes of a `_Carrying`, as rows with a log hazard of 1."""
@@ -110,7 +111,7 @@ class _Carrying:
         centre = dot(traits, seen) / events
         terms = _terms(traits, centre[:, None])
         ridge = events * (_STEADYING_SHARE + _STEADYING_ROWS / max(len(rows), 1))
-        gram = dot(terms[:, None], terms * seen) + np.diag([1e-12, ridge, ridge])
+        gram = dot(terms[:, None], terms * seen) + np.diag([1e-12, *[ridge] * len(traits)])
         coefficients = solve(gram, dot(terms[:, None], [unseen, late])).T
         usual = matmul(coefficients[1:], terms)[0]
         spread = (dot(total(by_interval), lateness * lateness) - dot(usual, late)) / events
@@ -250,8 +251,8 @@ def _lateness(scale: Floats, uncensored: Floats) -> Floats:
 
 
 def _traits(losing: Floats, event: Floats) -> Floats:
-    """The log hazards of censoring and of the event."""
-    return np.stack([losing, log(event + 1e-9)])
+    """The log hazards of censoring and of the event, and the first itself, with which unseen time grows."""
+    return np.stack([losing, log(event + 1e-9), np.minimum(exp(losing) / _HEAVY_LOSS, _HEAVY_LOSS)])
 
 
 def _terms(traits: Floats, centre: Floats) -> Floats:
