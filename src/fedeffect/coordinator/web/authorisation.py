@@ -193,7 +193,7 @@ class Authoriser:
     async def _unless_in_doubt(self, route: routes.Route, handler: Handler, call: Call) -> Any:
         if not (route in _ALWAYS_SERVED or (call.caller.role == "site" and route in _ALWAYS_SERVED_TO_SITES)):
             self._restores.require_revocations()
-        is_marked = call.mark is not None
+        is_marked = call.mark is not None or route is routes.CONFIRM  # a restored ledger has no mark to give
         if route in _UNMARKED or not await self._cold_start.is_in_doubt(call.caller, is_marked=is_marked):
             return await handler(call)
         if route in _LASTING:
