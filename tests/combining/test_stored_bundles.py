@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from importlib.util import find_spec
@@ -14,7 +15,7 @@ from numpy._core._multiarray_umath import __cpu_dispatch__
 from fedeffect.combining.bundle import audit
 from fedeffect.exact.message import sha256
 from fedeffect.messages.methods import METHOD
-from tests.fixtures.make_bundles import KINDS, KINDS_SINCE_METHOD_5
+from tests.fixtures.make_bundles import kinds_of
 from tests.fixtures.stored_predictions import FOLDER, PREDICTIONS, predictions_digest
 
 STORED = sorted(FOLDER.glob("*.zip"))
@@ -29,8 +30,7 @@ PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORET
 
 @pytest.mark.parametrize("method", range(4, METHOD))
 def test_every_kind_of_study_is_stored_for_each_frozen_method(method):
-    kinds = KINDS | KINDS_SINCE_METHOD_5 if method >= 5 else KINDS
-    assert {f"method{method}-{kind}.zip" for kind in kinds} <= {path.name for path in STORED}
+    assert {f"method{method}-{kind}.zip" for kind in kinds_of(method)} <= {path.name for path in STORED}
 
 
 @pytest.mark.parametrize("path", STORED, ids=lambda path: path.stem)
@@ -58,6 +58,29 @@ def test_the_frozen_methods_load_nothing_else_of_the_package():
     script = f"import sys, {', '.join(entries)}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert {name.split(".")[0] for name in loaded if name.startswith("fedeffect")} == {"fedeffect_frozen"}
+
+
+def test_the_live_method_can_be_frozen(tmp_path):
+    """In a copy, which then moves on to the next method, so that only the frozen code can pass."""
+    if not (bundles := sorted(FOLDER.glob(f"method{METHOD}-*.zip"))):
+        pytest.skip("this method has not been released")
+    shutil.copytree(FOLDER.parents[2] / "src", tmp_path / "src", ignore=shutil.ignore_patterns("*.pyc"))
+    (fixtures := tmp_path / "tests" / "fixtures").mkdir(parents=True)
+    copied = os.environ | {"PYTHONPATH": str(tmp_path / "src")}
+    freezer = shutil.copy(FOLDER.with_name("freeze_method.py"), fixtures)
+    subprocess.run([sys.executable, "-B", freezer], env=copied, check=True)
+    methods = tmp_path / "src/fedeffect/messages/methods.py"
+    methods.write_text(methods.read_text().replace(f"METHOD = {METHOD}", f"METHOD = {METHOD + 1}"))
+    script = (
+        "import sys, pathlib; from fedeffect.combining.bundle import audit\n"
+        "from tests.fixtures.stored_predictions import predictions_digest\n"
+        "print(*[audit(path) and predictions_digest(path) for path in map(pathlib.Path, sys.argv[1:])])\n"
+        f"assert 'fedeffect_frozen.method{METHOD}.audit' in sys.modules"
+    )
+    printed = subprocess.check_output(
+        [sys.executable, "-Bc", script, *bundles], env=copied, cwd=FOLDER.parents[2], text=True
+    )
+    assert printed.split() == [PINNED[path.name] for path in bundles]
 
 
 def test_they_pass_without_vector_instructions_and_on_another_blas_kernel():

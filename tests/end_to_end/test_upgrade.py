@@ -1,6 +1,8 @@
 """A network that an earlier release left in the middle of its studies carries on."""
 
 import json
+import lzma
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -8,20 +10,27 @@ import pytest
 
 from fedeffect.client import Client
 from fedeffect.combining.bundle import audit
-from tests.end_to_end.network import PATIENCE_S, Network
+from fedeffect.wire import routes
+from tests.end_to_end.network import PATIENCE_S, Network, fedeffect
 
-HOMES = sorted((Path(__file__).parents[1] / "fixtures" / "homes").glob("*.tar.xz"))
+FIXTURES = Path(__file__).parents[1] / "fixtures"
+RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.glob("homes/*.tar.xz"))
 SAME_PROTOCOL = set()
 """Only these homes' published studies still take a late site's answer."""
 
 
-@pytest.mark.parametrize("archive", HOMES, ids=lambda path: path.name.removesuffix(".tar.xz"))
-def test_stored_versions_stand_and_unfinished_studies_finish(archive, tmp_path):
-    is_older = archive.name not in SAME_PROTOCOL
-    with tarfile.open(archive) as packed:
-        packed.extractall(tmp_path, filter="data")
-    studies = json.loads((tmp_path / "studies.json").read_text())
+def unpacked(release, folder):
+    """The studies of that release's home, by title."""
+    with tarfile.open(FIXTURES / "homes" / f"{release}.tar.xz") as packed:
+        packed.extractall(folder, filter="data")
+    studies = json.loads((folder / "studies.json").read_text())
     assert [each["state"] for each in studies.values()] == ["published"] * 2 + ["pending"] * 5
+    return studies
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_stored_versions_stand_and_unfinished_studies_finish(release, tmp_path):
+    is_older, studies = release not in SAME_PROTOCOL, unpacked(release, tmp_path)
 
     def audited(study, version):
         client.export(study, bundle := tmp_path / f"{study}-{version}.zip", version=version)
@@ -44,3 +53,25 @@ def test_stored_versions_stand_and_unfinished_studies_finish(archive, tmp_path):
                 assert audited(study, 1) == before["digest"]
             effects.append(result.estimate.effect)
     assert all(effects[0].low < effect.estimate < effects[0].high for effect in effects)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_backup_is_restored_on_a_new_machine_and_its_estimates_audit(release, tmp_path):
+    """Each release backed up its own home. Only the records are stored, since the files are the home's."""
+    studies, backup = unpacked(release, tmp_path), tmp_path / "backup"
+    backup.mkdir()
+    shutil.move(tmp_path / "home/nodes/coordinators/coordinator-1/data/ledger/files", backup / "files")
+    records = (FIXTURES / "backups" / f"{release}.db.xz").read_bytes()
+    (backup / "records.db").write_bytes(lzma.decompress(records))
+    new = tmp_path / "new"
+    with Network(tmp_path / "sites", new) as network, Client(new, patience_s=PATIENCE_S) as client:
+        network.kill("coordinator-1")
+        shutil.rmtree(network.nodes["coordinator-1"]["data"])
+        fedeffect("coordinator", "restore", backup, "--adopt", "--home", network.home_of("coordinator-1"))
+        network.restart("coordinator-1")
+        client.call(routes.PING)
+        fedeffect("network", "confirm", "--authority", new / "authority", "--home", new / "operator")
+        assert {each.study for each in client.studies()} == {each["study"] for each in studies.values()}
+        for before in (studies["finished"], studies["late"]):
+            client.export(before["study"], bundle := tmp_path / "bundle.zip", version=1)
+            assert audit(bundle).digest == before["digest"]
