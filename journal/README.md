@@ -86,6 +86,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [default-history](default-history.md) | Which records does the history read, and what on day 0 would leak the treatment? |
 | [small-omop-studies](small-omop-studies.md) | How near can a small study come to pooled double selection, with no more disclosure? |
 | [finishing-the-score](finishing-the-score.md) | How is the history's score kept unbiased under noise, absences and a few strong codes, at a true charge? |
+| [noise-in-the-score](noise-in-the-score.md) | How do matching, `trim` and a fit that sites leave allow for the noise in the history's score? |
 | [tails-beyond-a-gap](tails-beyond-a-gap.md) | How far do default bounds reach for a few far values, and what does that cover? |
 | [profiles-and-borrowing-tried-again](profiles-and-borrowing-tried-again.md) | Why do W15, W40 and W72 stay open, and do sealed totals help small hospitals to borrow? |
 | [large-omop-studies](large-omop-studies.md) | Why did common outcomes seem to cover too seldom in large OMOP studies? |

@@ -37,7 +37,7 @@ from fedeffect.learner.site.paged_fit import PagedFit
 from fedeffect.learner.site.sparse import answers as sparse_learning
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_steps import with_own_steps
-from fedeffect.learner.site.sparse.scores import Scored
+from fedeffect.learner.site.sparse.scores import Scored, WithOwnArms
 from fedeffect.messages import layout, pooled
 from fedeffect.messages.gaps import halvings
 from fedeffect.messages.learner import further as further_fit
@@ -183,7 +183,8 @@ def _opened(
         model = SparseModel.of(request)
         learned_from = as_shared
         if model and source:
-            as_shared = scored = Scored.of(model, source)
+            scored = Scored.of(model, source)
+            as_shared = WithOwnArms(scored, model)
             problem = problem_of(for_models.question, header.encoding, header.question.resolved_estimand)
             learned_from = with_own_steps(scored, model, source, problem, site)
         yield _Rows(

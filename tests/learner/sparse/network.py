@@ -85,14 +85,18 @@ def sources_of(world: World, folder: Path):
     return sources
 
 
-def states(sources, limits, seed=0, missing=0.0, sent=lambda request, site, vector: vector):
-    """Each round's state, and then the model. Each site misses each round with the chance `missing`."""
+def states(sources, limits, seed=0, missing=0.0, sent=lambda request, site, vector: vector, last_rounds=None):
+    """Each round's state, and then the model. Each site misses each round with the chance `missing`.
+
+    A site in `last_rounds` answers none after that one.
+    """
     rng = np.random.default_rng(seed)
     state = pipeline.begin(PROBLEM, WINDOWS, {site: source.cohort.rows for site, source in sources.items()})
     while isinstance(state, pipeline.State):
         yield state
         request = state.request
         present = [site for site in sources if rng.random() >= missing]
+        present = [site for site in present if request.number <= (last_rounds or {}).get(site, np.inf)]
         *named, _ = state.batches(lambda _: tuple((site,) for site in sources))
         totals = []
         for batch in (*named, set(sources).difference(*named)):

@@ -15,14 +15,13 @@ from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse import history
 from fedeffect.learner.site.sparse.answers import answer
 from fedeffect.learner.site.sparse.own_steps import with_own_steps
-from fedeffect.learner.site.sparse.scores import Scored
+from fedeffect.learner.site.sparse.scores import Scored, WithOwnArms
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score.plan import CLIP_FACTOR
 from tests.disclosure.totals import total_of
 from tests.learner.sparse import network
 from tests.learner.sparse.network import WINDOWS, World, sources_of
-from tests.worlds.wards import known
 
 CONCEPTS, RARE = 400, 100
 """Each of the last concepts is had by ten patients."""
@@ -226,10 +225,10 @@ def test_a_small_cohorts_score_leaves_under_a_third_of_what_faint_codes_confound
     assert left_of_confounding(worlds, tmp_path) < 1 / 3
 
 
-@known("W84: it leaves 49%")
 def test_the_score_that_matching_reads_balances_most_of_what_faint_codes_confound(tmp_path):
     def shared(model, sources):
-        return np.hstack([Scored.of(model, source).scores for source in sources.values()])
+        cohorts = (WithOwnArms(Scored.of(model, source), model) for source in sources.values())
+        return np.hstack([each.read(0, each.rows).codes[-model.scores :] for each in cohorts])
 
     worlds = (make(seed, sizes=(600, 400), strength=0.3, ageing=0.0) for seed in range(48))
     assert left_of_confounding(worlds, tmp_path, shared) < 0.44

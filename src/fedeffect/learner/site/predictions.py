@@ -42,6 +42,7 @@ class Weights(NamedTuple):
 class Predictions:
     design: OwnDesign
     sample: Sample
+    coefficients: Floats  # (models, terms)
     shared: list[Floats]  # each model's shared predictors, (arms, rows)
     means: list[Floats]  # likewise
 
@@ -54,7 +55,7 @@ class Predictions:
         for m, (centre, link) in enumerate(zip(models.centres[:count], models.links, strict=False)):
             parts = shared[m], shared[count + m], own[m], own[count + m]
             by_model.append(_by_arm(sample.codes[-1], *parts, effects[m, -1], centre, link))
-        return cls(design, sample, *map(list, zip(*by_model, strict=True)))
+        return cls(design, sample, coefficients, *map(list, zip(*by_model, strict=True)))
 
     @property
     def models(self) -> SharedModels:
@@ -71,11 +72,16 @@ class Predictions:
     @cached_property
     def calibrated(self) -> Floats:
         """The propensity without its overfitting, by which overlap is judged: journal/sparse-doubts.md."""
-        chances = self.propensity
-        for codes, covariate in zip(self.sample.codes, self.models.problem.covariates, strict=False):
-            if covariate.overfit:
-                chances = _less_overfit(chances, codes, covariate.overfit)
-        return chances
+        overfits = {
+            at: each.overfit for at, each in enumerate(self.models.problem.covariates) if each.overfit
+        }
+        if not overfits:
+            return self.propensity
+        codes = self.sample.codes.copy()
+        for at, overfit in overfits.items():
+            codes[at] = np.rint(codes[at] * (1 - overfit))
+        (sober,) = self.sample.with_codes(codes).lines(self.models.basis, [self.coefficients[TREATMENT]])
+        return _less_overfit(self.propensity, self.shared[TREATMENT][0] - sober)
 
     @cached_property
     def own_predictors(self) -> Floats:
@@ -120,10 +126,8 @@ def _by_arm(
 
 
 @fused
-def _less_overfit(chances: Floats, codes: Shorts, overfit: float) -> Floats:
-    return expit(
-        logit(chances.clip(_TINY, 1 - _TINY)) - (codes * overfit).clip(-_MOST_OVERFIT, _MOST_OVERFIT)
-    )
+def _less_overfit(chances: Floats, overfit: Floats) -> Floats:
+    return expit(logit(chances.clip(_TINY, 1 - _TINY)) - overfit.clip(-_MOST_OVERFIT, _MOST_OVERFIT))
 
 
 @fused

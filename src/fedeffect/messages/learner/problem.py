@@ -32,7 +32,7 @@ class Covariate(msgspec.Struct, frozen=True):
     blanks: bool = False
     is_tail: bool | msgspec.UnsetType = msgspec.UNSET  # so that it takes no bytes in most requests
     overfit: float | msgspec.UnsetType = msgspec.UNSET
-    """For a score fitted to these rows: what chance alone makes a code add to the log odds of treatment."""
+    """For a score fitted to these rows: the share of each code that is chance's doing."""
     design_effect: int | msgspec.UnsetType = msgspec.UNSET
     """For a number that describes a cluster: how many rows tell as much of it as one independent row."""
 

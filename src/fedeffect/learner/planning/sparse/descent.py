@@ -6,6 +6,7 @@ sites, and every round's gradient can be carried to the latest point and average
 """
 
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -50,23 +51,24 @@ class Descent:
         at_zero = Measured(gradient.values - change.values, gradient.variances + change.variances)
         return cls.at_zero(at_zero, diagonal)._taught(trial, change)
 
-    def share_of(self, gradient: Measured, change: Measured) -> Floats:
-        """That of a new gradient in the average of all."""
-        carried = self.gradient.variances + change.variances
-        return (carried + _TINY) / (carried + gradient.variances + _TINY)
-
-    def given(self, trial: Floats, gradient: Measured, change: Measured, penalty: float) -> "Descent":
+    def given(self, trial: Floats, gradient: Measured, change: Measured, penalty: float) -> "Move":
         """After a round at `trial`. It moves only as far towards it as lowers the penalised loss."""
-        share = self.share_of(gradient, change)
+        carried = self.gradient.variances + change.variances
+        share = (carried + _TINY) / (carried + gradient.variances + _TINY)
         at_trial = (1 - share) * (self.gradient.values + change.values) + share * gradient.values
         at_start = at_trial - change.values
         step = trial - self.at
         curvature = float(linalg.dot(step, change.values))
         points = self.at + _FRACTIONS[:, None] * step
         losses = _FRACTIONS * (linalg.dot(step, at_start) + _FRACTIONS * curvature / 2)
-        best = int(np.argmin(losses + penalty * total(np.abs(points))))
-        averaged = Measured(at_start + _FRACTIONS[best] * change.values, share * gradient.variances)
-        return replace(self, at=points[best], gradient=averaged)._taught(step, change)
+        costs = penalty * total(np.abs(points))
+        best = int(np.argmin(losses + costs))
+        fraction = float(_FRACTIONS[best])
+        averaged = Measured(at_start + fraction * change.values, share * gradient.variances)
+        slope = float(costs[0] - costs[-1] - linalg.dot(step, self.gradient.values))
+        progress = min(max(fraction * curvature / max(slope, _TINY), 0.0), 1.0)
+        descent = replace(self, at=points[best], gradient=averaged)._taught(step, change)
+        return Move(descent, share, fraction, progress)
 
     def _taught(self, step: Floats, change: Measured) -> "Descent":
         """With the pair, unless its curvature could be noise."""
@@ -89,6 +91,13 @@ class Descent:
         goal = _minimum(model, start, self.gradient.values[free] * scales, penalty * scales)
         trial[free] = goal * scales
         return trial, float(linalg.dot(goal - start, model.times(goal - start)))
+
+
+class Move(NamedTuple):
+    descent: Descent
+    shares: Floats  # of the round's gradient, in the average of all
+    fraction: float  # of the step that was tried
+    progress: float  # of the way to the minimum, by the gradient that chose the step
 
 
 @dataclass(frozen=True)

@@ -9,8 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact import linalg
-from fedeffect.exact.maths import Floats, total
-from fedeffect.learner.planning.sparse.descent import Descent, Measured
+from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.learner.planning.sparse.blend import Blend
+from fedeffect.learner.planning.sparse.descent import Descent, Measured, Move
 from fedeffect.learner.planning.sparse.penalty import FEW_ROWS, chosen_penalty
 from fedeffect.learner.planning.trust import Groups
 from fedeffect.messages.learner.regressions import TREATMENT
@@ -25,6 +26,8 @@ average the noise, and so let the penalty fall."""
 _OF_CHANCE = 0.15
 """And in a model of censoring, for each column. Its score is mostly chance's, and need not converge."""
 _STEADY, _UNSEEN = 0.1, 30.0  # a share of the score's chi-squared, and what its noise can add
+_OF_ABSENCE = 0.5
+"""Of the noise that absent sites add, so much is made up for. The score's parts magnify a larger amount."""
 _LONGEST_PROBE = 0.5  # in a patient's predictor, were the columns independent
 
 
@@ -43,9 +46,10 @@ class Fit:
     information: float  # of a usual row, on the intercept
     signal: float  # the score's chi-squared, over the rows
     is_of_censoring: bool
-    heard: dict[str, float]
-    """What each site's patients count for in the gradient, over what they would if no site missed a step."""
-    noise: Floats  # the variance that it adds to the gradient
+    noise: Floats
+    """The variance that it would add to the gradient, if no site missed a step. That is more than reaches the
+    coefficients, and the surplus makes up for the flags that noise keeps out of the model."""
+    blend: Blend  # with the further noise of a mean over fewer sites
 
     def proposal(self) -> "Proposal":
         point, curvature = self.descent.proposal(self.penalty)
@@ -66,7 +70,7 @@ class Fit:
     def errors(self) -> Floats:
         """(2, columns): the standard deviations that sampling, and the noise, give each coefficient."""
         diagonal = self.descent.diagonal
-        return np.sqrt([diagonal / self.rows, self.noise]) / diagonal
+        return np.sqrt([diagonal / self.rows, self.noise + _OF_ABSENCE * self.blend.noise]) / diagonal
 
     @property
     def optimism(self) -> float:
@@ -110,24 +114,24 @@ def stepped(earlier: Fit | None, request: Request, m: int, groups: Groups, sprea
     trial = request.coefficients[m, 1] * COEFFICIENT_UNIT
     gradient = measured("gradient", 1.0)
     change = measured("change", request.strides[m] / _STRIDE)
-    heard = {site: rows / answered for group in groups.totals for site in group.sites}
-    noise, of_change = (groups.noise(name)[m] / (answered * answered) for name in ("gradient", "change"))
+    noises = floats([groups.noise(name)[m] for name in ("gradient", "change")])
+    noise, of_change = noises / (rows * rows)
     if earlier is None:
-        descent, noise = Descent.probed(trial, gradient, change, diagonal), noise + of_change
+        noise = noise + of_change
+        blend = Blend.empty(len(spread))
+        move = Move(Descent.probed(trial, gradient, change, diagonal), np.ones_like(spread), 0.0, 0.0)
     else:
-        known = earlier.descent.gradient
+        blend, known = earlier.blend, earlier.descent.gradient
         known = replace(known, variances=known.variances + diagonal * (1 / earlier.rows - 1 / rows))
         descent = replace(earlier.descent, gradient=known, diagonal=diagonal)
-        shares = descent.share_of(gradient, change)
-        noise = np.square(shares) * noise + np.square(1 - shares) * (earlier.noise + of_change)
-        new = float(linalg.dot(shares, spread) / total(spread))
-        heard = {
-            site: new * heard.get(site, 0.0) + (1 - new) * earlier.heard.get(site, 0.0) * rows / earlier.rows
-            for site in sorted(heard | earlier.heard)
-        }
-        descent = descent.given(trial, gradient, change, earlier.penalty)
+        move = descent.given(trial, gradient, change, earlier.penalty)
+        noise = np.square(move.shares) * noise + np.square(1 - move.shares) * (earlier.noise + of_change)
+    sites = {site: 1 / answered for group in groups.totals for site in group.sites}
+    noises *= 1 / (answered * answered) - 1 / (rows * rows)
+    descent, share = move.descent, float(linalg.dot(move.shares, spread) / total(spread))
+    blend = blend.given(sites, noises, share, move.fraction, move.progress)
     place = request.moving[m]
     penalty = chosen_penalty(
         descent, rows, _share(groups, place), signal if earlier and place == TREATMENT else None
     )
-    return Fit(descent, penalty, rows, information, signal, place != TREATMENT, heard, noise)
+    return Fit(descent, penalty, rows, information, signal, place != TREATMENT, noise, blend)

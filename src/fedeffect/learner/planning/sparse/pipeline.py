@@ -220,11 +220,10 @@ def _with_fit(model: SparseModel, request: Request, m: int, fit: Fit) -> SparseM
     return replace(
         model,
         errors=_coefficients(*fit.errors[:, of_history][:, is_chosen]),
-        heard={site: round(min(share, 1.0), 2) for site, share in fit.heard.items()},
+        heard={site: round(min(share, 1.0), 2) for site, share in fit.blend.heard(fit.rows).items()},
         penalty=fit.penalty * fit.rows,
         information=fit.information * fit.rows,
         optimism=fit.optimism,
-        is_small=fit.rows < SMALL_ROWS,
     )
 
 

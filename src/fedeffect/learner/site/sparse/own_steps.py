@@ -46,9 +46,7 @@ def with_own_steps(
 ) -> Scored:
     """The cohort, with its score for treatment moved. `problem` is the sparse stage's."""
     missed, was_counted = 1 - model.heard.get(site, 0.0), site in model.counted
-    sampling, noise = np.maximum(model.errors, [[1], [0]]).astype(float)
-    of_noise = model.optimism * float(total(np.square(noise / sampling))) / max(len(noise), 1)
-    if was_counted and not missed and of_noise < _NEGLIGIBLE:
+    if was_counted and not missed and model.of_noise < _NEGLIGIBLE:
         return scored
 
     def moved() -> Shorts:
