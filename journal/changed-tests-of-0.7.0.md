@@ -208,6 +208,7 @@ Another reviewer, who also wrote none of the changes, read the diff as far as `4
 
 | Check | What changed | State |
 |---|---|---|
+| `test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape` | The largest of ten widths had to be under 0.04. Their mean must now be under 0.0395, and their largest under 0.041 | Stricter on the mean, and **looser on one draw.** [A fix](late-entrants.md) redrew its noise. Ran: 2 of 24 widths passed 0.04 both before and after it |
 | `test_a_small_cohorts_score_balances_most_of_what_faint_codes_confound` | `scores_of` now includes each site's own steps, and the successor asks for under a third. But matching and strata read the shared score alone, which no test then held. Ran: on the old 48 draws it leaves 49%, against the limit of 44% | **The product is worse there.** The old check is back, as an expected failure of W84 |
 | `test_a_large_network_finds_a_dead_site_as_quickly_as_a_small_one` | Its site is now cut off, where it had only stopped polling. The limit is the same | The old case has its own test, but **allows 17 s for about 4**. That is the design: a stream that is acknowledged counts as life |
 | `test_a_study_takes_few_rounds` | Exact counts became upper limits. The count of refits went with its code | Restored. Ran: they are still 7, 8 and 7 |

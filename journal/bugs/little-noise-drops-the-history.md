@@ -7,3 +7,6 @@
 **Fix.** The cells have the fine unit of other counts. And every total now states at least the noise that its steps give it, since the dense learner's narrow parts had the same gap.
 
 **Tests.** `tests/learner/sparse/test_little_noise.py`.
+
+**It came back as a stall.** The budget then came to count the account of records, against `approval.budget` over `mu` squared. At a `mu` of 100 one study passed that, so every first study was held. That rule is against averaging the noise, which one study cannot do, so it now always allows one
+(`test_a_first_study_is_not_held_for_the_little_noise_that_the_hospital_chose`).

@@ -15,7 +15,7 @@ from fedeffect.site.access.budget import Budget, Check
 from fedeffect.site.access.groups import Sums
 from fedeffect.site.access.more_noise import USUAL
 from fedeffect.site.access.patient_sets import PatientSets
-from fedeffect.site.access.policy import Approval, Policy
+from fedeffect.site.access.policy import Approval, Policy, Release
 from fedeffect.site.access.verdict import Entry, judge
 from fedeffect.site.answers import answer
 from fedeffect.site.database import Database
@@ -150,3 +150,15 @@ def test_the_account_cannot_count_a_concept_without_end(tmp_path, is_padded, act
         actions.append(judge(new, recent, read, policy, PatientSets(), {}, [USUAL]).action)
         recent.append(new)
     assert actions[:4] == ["answer"] * 4 and actions[6:] == [action] * 2
+
+
+def test_a_first_study_is_not_held_for_the_little_noise_that_the_hospital_chose(tmp_path):
+    table, policy = (
+        cdm.compiled(hospital(300, DRUGS[:2]), tmp_path, cdm.STUDY),
+        Policy(release=Release(mu=100)),
+    )
+    new = Entry("key", "ann", Sums(parse_study(cdm.STUDY).question(), Cost()))
+    assert (
+        judge(new, [], PastCohorts(table, lambda _: table), policy, PatientSets(), {}, [USUAL]).action
+        == "answer"
+    )

@@ -266,7 +266,7 @@ def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: P
 
 def _averages_an_account(new: Entry, recent: list[Entry], table: Cohorts, policy: Policy) -> bool:
     """Whether the account would have counted a concept's people too often, each time with new noise."""
-    most = policy.approval.budget / policy.release.mu**2
+    most = max(policy.approval.budget / policy.release.mu**2, MOST_ACCOUNT_COST)  # one study averages nothing
     for entries, limit in (
         ([each for each in recent if each.analyst == new.analyst], most),
         (recent, _POOLED * most),
