@@ -7,6 +7,7 @@ from benchmarks.accuracy import outcome_bounds
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.messages.cohort.distances import CUT_COUNTS
 from fedeffect.messages.cohort.encoding import Outcome
+from tests.worlds.wards import covers, known, run
 
 
 def allowances(in_all, in_far_bin=0.0, bounds=(-4.0, 4.0), variances=(1.0, 1.0)):
@@ -25,6 +26,20 @@ def test_noise_in_one_of_many_far_bins_adds_nothing(in_all):
 
 def test_far_values_that_both_counts_show_are_allowed_for():
     assert allowances(32.0, 32.0).min() > 1e6
+
+
+@known("W82: the bounds cut them, and the noise hides their count")
+def test_eight_far_values_in_one_arm_are_allowed_for():
+    def is_covered(seed):
+        random = np.random.default_rng(seed)
+        age, error = random.normal(size=(2, 4000))
+        treated = 1.0 * (np.arange(4000) % 2)
+        days = age + error + 40 * treated * (np.arange(4000) < 16)
+        columns = {"age": age, "treated": treated, "days": days}
+        sites = {f"site_{at}": {name: each[at::5] for name, each in columns.items()} for at in range(5)}
+        return covers(run(sites, covariates=["age"]).estimate.effect, 40 * 8 / 2000)
+
+    assert sum(map(is_covered, range(10))) >= 9
 
 
 def test_one_more_patient_in_the_count_never_makes_the_allowance_jump():
