@@ -38,4 +38,4 @@ W13 and W39 did not reproduce, and are closed too.
 
 ## Marks with no `strict`
 
-Those were loose too, so `xfail_strict` is now set for the whole suite. The test of R17 then passed on 200 seeds, so it is an ordinary test. Why it no longer fails was not traced, so R17 stays listed.
+Those were loose too, so `xfail_strict` is now set for the whole suite. The test of R17 then passed on 200 seeds, so it is an ordinary test. Why it no longer fails was not traced, and what remains of R17 is among the manual's limits.
