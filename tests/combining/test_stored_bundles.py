@@ -20,6 +20,7 @@ from tests.fixtures.stored_predictions import FOLDER, PREDICTIONS, predictions_d
 
 STORED = sorted(FOLDER.glob("*.zip"))
 PINNED = json.loads(PREDICTIONS.read_text())
+RELEASED = 7
 FROZEN = {
     4: "051d23323779a1beec1bc1d8c50067c1b65bdc16c0a16b3a7cfe364f49089216",
     5: "a80e829c2aa5913c517d0693deaaed8078baff7864ccde9bfbd488104dc12aaa",
@@ -28,8 +29,8 @@ FROZEN = {
 PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 
 
-@pytest.mark.parametrize("method", range(4, METHOD))
-def test_every_kind_of_study_is_stored_for_each_frozen_method(method):
+@pytest.mark.parametrize("method", range(4, max(METHOD, RELEASED + 1)))
+def test_every_kind_of_study_is_stored_for_each_released_method(method):
     assert {f"method{method}-{kind}.zip" for kind in kinds_of(method)} <= {path.name for path in STORED}
 
 
