@@ -46,7 +46,7 @@ Growing, moving and replacing coordinators, `curl`, systemd and the benchmarks' 
 The homes and bundles of all six releases already had tests, and pass. No test restored an old backup. So each release's own code has now backed up its stored home, and a test restores that on a new machine and audits its estimates.
 The code was that of `c0ead669`, `10f40f7d`, `03716f79`, `f63ab5af`, `ee3fcf1e` and `d8bc480b`. Only the records are kept, at 9 to 37 kB each, since the files are the home's.
 
-That test found a fault in today's code. After a restore with a site down, an operator whose home held no mark could not open the network, though the error said that `status` would.
+That test found a fault in today's code. After a restore with a site down, an operator whose home held no mark could not open the network, though the error said that `status` would. `network confirm` now does.
 
 | Version | 0.6.0 | 0.7.0 |
 |---|--:|--:|
@@ -55,7 +55,7 @@ That test found a fault in today's code. After a restore with a site down, an op
 | The rules for compiling an OMOP cohort | 1 | 2 |
 | Formats of bundles, the ledger, a site's database and log, and cohorts | | Unchanged |
 
-The flat homes of 0.5.0 and 0.6.0 are 12 MB each, nearly all of it sealed sums from fitting rounds. Fewer Fourier features left that at 13.6 MB. Three covariates in place of twelve, with one modifier and no subgroups, made it 0.9 MB.
+The flat homes of 0.5.0 and 0.6.0 are 12 MB each, nearly all of it sealed sums from fitting rounds. Fewer Fourier features left that at 13.6 MB. Three covariates in place of twelve, with one modifier, no subgroups and fewer features still, made it 0.9 MB.
 That left room for a second home, of OMOP tables and a grace period.
 
 `freeze_method.py` failed when it was first run, at a compiled branch of a form that it did not know. A frozen method now gets a `native` module with no kernels, which serves for any form.
