@@ -44,6 +44,7 @@ A flat table does not say which columns are a hospital's own, so there the fault
 - For some seconds after `site refresh`, a dry run can list the site as stuck. It did so in 5 of 18 tries, on a busy machine.
 - `site check` says that a study counts nobody as observed in an outage. A study makes its own test, and may find none.
 - Where next to nothing predicts the treatment, a warning can say that a model is worse than a constant, and suggest miscoding.
+- With about five deaths in an arm of 1,100 stays, one draw of three gave that risk an upper limit of 18%, and the others 1 to 2%. A site then sat out of the fourth draw, as R8 describes.
 - Three sound flat hospitals whose wards had different risks were taken to have swapped their outcome, in 4 of a screen's 9 studies. The message gave the remedy.
 
 ## What was right
