@@ -55,3 +55,9 @@ Counts agreed with the truth, within their noise, for races and their descendant
 ## A wrong guess
 
 Three runs of the mended discharge study gave 0.008 to 0.027, and one failed its checks of fit, which looked like a further fault. But dozens of like studies had gone before, so some sites had raised their noise, as the result said. On a fresh network, seven runs gave 0.011 to 0.018 for a true 0.016.
+
+## After the last changes
+
+On three coordinators, the mended studies gave the same answers within their noise. With follow-up that ends before the horizon for many, the difference was -138 per 1,000 (-160 to -116) for a true -130.
+In Chromium, the console's three forms for screens, and an uploaded screen with ATLAS files and variants, gave the true cohorts. Only the screen of drugs was submitted. Misspelt, repeated and lone arms were refused at the form.
+Databases other than a DuckDB file, a hospital's own policy, proxies and the upgrade were not tried.
