@@ -37,7 +37,7 @@ No. The second checker has two rules that a new plan breaks, and they were left 
 
 | Its rule | Why that is no promise |
 |---|---|
-| A later version answers the same round | The brief asks that *each* estimate have one summary a site from one round. The rule is from an older manual. That of 0.6.0 already said that a published study may be planned again |
+| A later version answers the same round | The promise is that *each* estimate have one summary a site from one round. The rule is from an older manual. That of 0.6.0 already said that a published study may be planned again |
 | A pending study's `progress.round` never falls | It is 0 whenever no round is open, and `progress.plan` rises at that moment. The reader sees a later state, and not a stale one. The manual did not say what `round` means |
 
 A line in a log does not show that a new plan was sound, so both checkers now test what is promised instead. The pair of plan and round never falls. A version from another round has a logged misfit,
