@@ -1,6 +1,6 @@
 # Finishing the score of histories
 
-It follows [small OMOP studies](small-omop-studies.md), and replaces that entry's refitting step.
+It follows [small OMOP studies](small-omop-studies.md), and replaces that entry's refitting step. [A later entry](noise-in-the-score.md) takes up what it left in matching, in `trim` and where sites leave.
 
 ## The problems
 
