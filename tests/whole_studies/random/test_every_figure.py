@@ -6,6 +6,7 @@ import pytest
 
 from tests.whole_studies.random.checking import figures
 from tests.whole_studies.random.worlds import World
+from tests.worlds.wards import known
 
 
 def test_every_figure_of_random_studies_is_near_its_truth():
@@ -30,3 +31,9 @@ def test_a_main_outcome_that_everyone_soon_has_spoils_no_weights(seed):
     world = World.drawn(seed)
     assert world.shapes[0] == "nearly all"
     assert not [each for each in figures(world, world.run().estimate) if abs(each.errors) > 4]
+
+
+@known("W91: a point of the curve with next to nobody left at risk has next to no variance")
+def test_a_curve_that_reaches_certainty_early_keeps_its_intervals():
+    world = World.drawn(80750)
+    assert not [each for each in figures(world, world.run().estimate) if abs(each.errors) > 5]
