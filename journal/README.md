@@ -291,3 +291,4 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md) | Every check that was weakened or replaced since 0.6.0, with a reviewer's verdict |
 | [outside-cases-of-0.7.0](outside-cases-of-0.7.0.md) | Which outside cases fail after the first fixes, and why? |
 | [a-slow-sites-work](a-slow-sites-work.md) | What did the real hours wait for, why did the budget's check grow, and are its sit-outs real? |
+| [the-budgets-memory](the-budgets-memory.md) | Why did a large site decline studies that fitted, and a small one slow a screen? |

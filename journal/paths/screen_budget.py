@@ -1,4 +1,4 @@
-"""The budget's checks alone, over the 231 pairs of a screen at one site: screen_budget.py FOLDER [PAIRS]"""
+"""The budget's checks alone, over a screen's 231 pairs at one site: screen_budget.py FOLDER [PATIENTS]"""
 
 import sys
 import tempfile
@@ -21,15 +21,15 @@ from fedeffect.study.omop.design import design_of
 from fedeffect.study.series import parse_series
 
 
-def main(folder, pairs=231):
-    folder, network, policy = Path(folder).absolute(), world.network(0.02, 1, 0), open_policy()
+def main(folder, patients=160_000):
+    folder, network, policy = Path(folder).absolute(), world.network(int(patients) / 8e6, 1, 0), open_policy()
     world.write(network, network.sites, folder / "tables", is_branded=True)
     source, allowance = Source(path=str(folder / "tables" / network.sites[0].name)), Allowance(threads=1)
     with tempfile.TemporaryDirectory(dir=folder) as scratch:
         loaded, sets, kept = (Path(tempfile.mkdtemp(dir=scratch)) for _ in range(3))
         store, _ = loader.load(source, loaded, allowance)
         budget, cohorts = Budget(Database(Path(scratch, "record")), sets), Cohorts(kept, None, None)
-        for at, member in enumerate(parse_series(brands.document(22), int(pairs))):
+        for at, member in enumerate(parse_series(brands.document(22), 231)):
             question, own, key = member.study.question(), folder / str(at), str(at)
             if not own.exists():
                 own.mkdir()
