@@ -5,7 +5,7 @@ Does the release install outside a checkout, and does all that a user of 0.6.0 h
 ## An upgrade, by the changelog
 
 Release 0.6.0 made a network of three coordinators and six sites, each a process with its own enrolled home. Three sites were flat: a Parquet file, a CSV file and a folder. Three held OMOP tables, one of them as CSV files.
-It published eight studies: sealed and unsealed, on treatment, a series, and one without a site. Two more were left waiting in Score. We then followed the changelog's steps twice, once with each of 0.6.0's arbiters.
+It published eight studies: sealed and unsealed, on treatment, a series, and one without a site. Two more were left waiting in Score. We then followed the changelog's steps three times: with each of 0.6.0's arbiters, and again at `7a6ef45c`.
 
 | Check | Found |
 |---|---|
