@@ -249,3 +249,25 @@ After that review, `despite_refresh` in `test_acting.py` came to repeat a reload
 A run on an overloaded machine failed `test_every_promise_holds_through_kills_pauses_and_bad_disks` though no promise broke. Its last assertion wants a study that every site shaped, to compare with a twin.
 The last faults' 30 s had room for three studies, and a site whose files were being zeroed missed a round of each. Those faults now repeat, up to eight times, until two such studies have published. The faults before them, the seed and the assertions are the same.
 A reviewer who did not write this found it as strict. It can still stop too early, since it does not ask which sites sealed, and as before it can pass with few digests compared. Three loaded runs took about 250 s each, and two of them needed four repeats.
+
+## A third review: the changes since `f10aeac9`
+
+Each was read by someone who did not write it. The reviewers did not rerun the authors' draws.
+
+### Weaker
+
+| Test | Change |
+|---|---|
+| `test_sites_that_stop_short_bias_no_risk_whatever_the_hazards_shape` | **Looser on the worst draw.** [A fix](late-entrants.md) redrew its noise, and one of ten widths was 0.0405, for a limit of 0.04. Their mean must now be under 0.0395, and the largest under 0.041. Over 24 draws the mean was 0.03907 before the fix and 0.03896 after, and two draws passed 0.04 on each side |
+| `test_every_promise_holds_through_kills_pauses_and_bad_disks` | It no longer repeats its last faults. A study of one site stays pending through them, and a study of all sites runs through a kill. Each must have a twin, which implies the old assertion. But studies of all sites under damaged files now get twins only by chance |
+| `tests/console/test_acting.py` | It waits for a page at rest, and no longer retries on the browser's errors. No assertion changed. It does not reload the submitting tab while its study is pending, and it follows two links where it clicked them |
+
+### As strict
+
+| Test | Change |
+|---|---|
+| `test_the_score_that_matching_reads_balances_most_of_what_faint_codes_confound` | It now passes. Its helper reads the score that matching now reads, with the same seeds and limit |
+| `test_a_ripple_in_three_modifiers_is_covered` | It now passes unchanged, and does so on 9 of 12 other draws of the noise. A quicker ripple is a new expected failure |
+| `test_either_the_censoring_model_or_the_event_models_may_be_wrong` | It builds the same wrong model in another way |
+| `test_an_outdated_site_that_is_removed_stays_out_until_it_is_upgraded` | An older site's poll is now refused, so one assertion uses the current protocol |
+| `clients_fail_over` | It excuses writes while every disk is full. That is beyond what the manual promises, and reads are not excused |
