@@ -210,6 +210,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [study-form](study-form.md) | Defining and submitting a study in the browser |
 | [fitting-panel](fitting-panel.md) | Fitting on a panel of sites, and on only enough rows |
 | [speed-of-0.5.0](speed-of-0.5.0.md) | Where the work on speed, operation and the console stands |
+| [speed-of-0.7.0](speed-of-0.7.0.md) | Every timed run of release 0.7.0, beside 0.6.0 and the first version |
 | [baseline-risks](baseline-risks.md) | Hospitals whose baseline risks differ |
 | [late-entrants](late-entrants.md) | Censoring that the year of entry decides |
 | [heavy-loss](heavy-loss.md) | A secondary outcome under heavy loss to follow-up |
