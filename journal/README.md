@@ -290,6 +290,6 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [subgroup-bridges](subgroup-bridges.md) | With proxies, each subgroup has bridges of its own (W53) |
 | [one-estimator](one-estimator.md) | Every outcome has shared models and the doubly robust score |
 | [changed-tests-of-0.7.0](changed-tests-of-0.7.0.md) | Every check that was weakened or replaced since 0.6.0, with a reviewer's verdict |
-| [outside-cases-of-0.7.0](outside-cases-of-0.7.0.md) | Which outside cases fail after the first fixes, and why? |
+| [outside-cases-of-0.7.0](outside-cases-of-0.7.0.md) | Which outside cases and which goals for records and designs hold in 0.7.0? |
 | [a-slow-sites-work](a-slow-sites-work.md) | What did the real hours wait for, why did the budget's check grow, and are its sit-outs real? |
 | [the-budgets-memory](the-budgets-memory.md) | Why did a large site decline studies that fitted, and a small one slow a screen? |
