@@ -26,7 +26,9 @@ These are the control risk's bias, spread and standard error, in thousandths, an
 | 1, and 2 by a wider limit | 80,000 | 40 | -4.5 | 4.8 | 3.9 | 75% |
 | With 4 too | 80,000 | 40 | -4.3 | 5.5 | 5.0 | 82% |
 | All | 200,000 | 24 | 0.3 | 4.1 | 3.1 | 88% |
+| All, on new draws | 200,000 | 100 | 0.3 | 3.1 | 3.1 | 94% |
 
+On those new draws the treated risk covered 96%, the effect 98% and the hazard ratio 93%. With the first change alone, on 32 draws, they had covered 91%, 88% and 81%.
 In five worlds of `benchmarks.accuracy.short_follow_up`, with 30 draws each, the effect's mean width stayed within 3%. It covered 143 of 150 before, and 146 after.
 
 ## Wrong guesses

@@ -15,7 +15,7 @@ All 371 ran on seed 1, with the programs of 0.2.0 and 0.4.0 at hand. About 235 r
 | Case | What it showed |
 |---|---|
 | `rotterdam_weights_do_not_balance` | **It still fails** (P56), with 0.30, 0.35 and 0.35 in the year, for a limit of 0.3. In 24 other deals the worst difference averaged 0.39, and passed the limit in 20. On `f10aeac9` those were 0.37 and 21. [Its fix](table-one-weights.md) had measured 0.25, and what has changed since was not traced |
-| `survival_year_as_covariate` | A true fault, which 0.6.0 had too. It is [mostly fixed](late-entrants.md) |
+| `survival_year_as_covariate` | A true fault, which 0.6.0 had too. It is [fixed](late-entrants.md) |
 | `little_noise_drops_the_history` | The budget held a first study for ever. It is [fixed](bugs/little-noise-drops-the-history.md) |
 | `variant_with_shared_models`, `late_omop_sites_stay_confounded`, `series_freezes_coordinators`, `first_up_cut_short` | They passed their time limits when starved of processors, and were right when run again with more. That is no proof that load cannot break them |
 
