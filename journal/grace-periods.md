@@ -66,7 +66,7 @@ The table applies a study's own limit to the pooled analysis's weights, in two s
 
 The risk difference has an outcome model to restore some of that, and the hazard ratio has none. The limit is a multiple of the noise, so it was not raised.
 
-The expected failure checks that share, since the bias itself is too faint for a quick test. The hazard ratio's gap from the pooled one was 0.60 ± 0.14 standard errors on seeds 0 to 7, and 0.11 ± 0.20 on twelve seeds from 80000.
+The expected failure checks that share, since the bias itself is too faint for a quick test. The hazard ratio's gap from the pooled one was 0.60 ± 0.14 standard errors on seeds 0 to 7, and 0.11 ± 0.20 on twelve seeds from 80000. On 40 seeds from there, after a later change to the model of censoring, it was 0.45 ± 0.11.
 
 ## Open
 
