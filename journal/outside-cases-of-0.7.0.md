@@ -14,7 +14,7 @@ All 371 ran on seed 1, with the programs of 0.2.0 and 0.4.0 at hand. About 235 r
 
 | Case | What it showed |
 |---|---|
-| `rotterdam_weights_do_not_balance` | **It still fails** (P56), with 0.30, 0.35 and 0.35 in the year, for a limit of 0.3. In 24 other deals the worst difference averaged 0.39, and passed the limit in 20. On `f10aeac9` those were 0.37 and 21. [Its fix](table-one-weights.md) had measured 0.25, and what has changed since was not traced |
+| `rotterdam_weights_do_not_balance` | **It still fails** (P56), with 0.30, 0.35 and 0.35 in the year, for a limit of 0.3. In 24 other deals the worst difference averaged 0.39, and passed the limit in 20. On `f10aeac9` those were 0.37 and 21. [Its fix](table-one-weights.md) had measured 0.25, and [fewer rounds](#rotterdams-balance) then cost some of that |
 | `survival_year_as_covariate` | A true fault, which 0.6.0 had too. It is [fixed](late-entrants.md) |
 | `little_noise_drops_the_history` | The budget held a first study for ever. It is [fixed](bugs/little-noise-drops-the-history.md) |
 | `variant_with_shared_models`, `late_omop_sites_stay_confounded`, `series_freezes_coordinators`, `first_up_cut_short` | They passed their time limits when starved of processors, and were right when run again with more. That is no proof that load cannot break them |
@@ -27,6 +27,21 @@ Thirteen ran as copies with the changes below, and were right. The copies also t
 | `new_authority_revives_old_decisions` | `site policy --accept` [lifts the bar](policy-in-force.md) |
 | `queue_and_restore` | The site that was off [rejoins](witnessed-restores.md). The copy also queues 600 studies for 400, since one analyst's limit has risen to that |
 | `first_plan_loses_envelopes` | It no longer requires [a second plan](answers-stand.md) |
+
+## Rotterdam's balance
+
+A search of the commits, on six deals each, found the loss at `e33e81e6`, which [takes fewer rounds](fewer-rounds.md). Since then a small study, like a large one, can skip its last fit and the balancing solver's second step.
+These are 16 further deals, by the case's own script.
+
+| | The worst difference, on average | Deals over 0.3 | The untreated risk |
+|---|--:|--:|--:|
+| The commit before it | 0.26 | 2 | 0.506 |
+| `e33e81e6` | 0.32 | 9 | 0.511 |
+| The release | 0.33 | 10 | 0.510 |
+| The release, [with both steps always taken](paths/the-full-ending.patch) | 0.27 | 7 | 0.504 |
+
+**So that speed was bought with some balance,** which its own trial missed, since it compared only estimates. The steps bring back most of the mean, and hardly move the risk, which pooled analyses put at 0.42 to 0.45.
+The patch is not in the release. It changes most small estimates, and was found after their accuracy had been measured. The case would still fail on about two deals in five. It should be kept to studies of under 200,000 rows, as before.
 
 ## Widths against 0.6.0
 
