@@ -219,6 +219,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [overload](overload.md) | Coordinators under a long queue |
 | [release-0.5.0](release-0.5.0.md) | What release 0.5.0 met and missed |
 | [release-check-of-0.5.0](release-check-of-0.5.0.md) | The check of release 0.5.0 |
+| [release-0.7.0](release-0.7.0.md) | What release 0.7.0 met and missed |
 | [release-check-of-0.7.0](release-check-of-0.7.0.md) | The check of release 0.7.0 |
 | [installing-0.7.0](installing-0.7.0.md) | Does release 0.7.0 install, and does all that 0.6.0 stored or documented still work? |
 | [waiting-to-seal](waiting-to-seal.md) | A small site while the coordinators change |
