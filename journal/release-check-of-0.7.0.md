@@ -66,6 +66,6 @@ What stalled it is not known. So the goal of 2 s for a death or return was met o
 |---|---|
 | Repeat the last faults until two such studies publish, at most eight times | On overloaded cores it used all eight, and 454 s. It can still fail by chance |
 | The same with no cap | Not built. It cannot fail, but has no bound on its time |
-| **Keep a study of one site pending, since no round can close without it. After the load, strike one study of every site, alone** | 357 s beside that run. Of 15 versions compared, 9 were made during a fault. The lone study is asked again if a site misses a round, and never had to be |
+| **Keep a study of one site pending, since no round can close without it. After the load, strike one study of every site, alone** | 357 s beside that run. Of 15 versions compared, 9 were made during a fault. The lone study is asked again if a site misses a round. In three runs it was not |
 
 `clients_fail_over` excuses a write while every disk is full. That is right: the manual tolerates a minority of full disks, an export is logged before it is sent, and no read is excused.
