@@ -1,6 +1,44 @@
 # The check of release 0.7.0's promises
 
-Someone who wrote none of the product recorded clients while nodes failed, and checked the record against [each promise](../docs/promises.md). The runs on the release's own commit are still to come.
+Someone who wrote none of the product recorded clients while nodes failed, and checked the record against [each promise](../docs/promises.md). 
+**On the release candidate, `9faba077`, no promise was found broken** in 22,053 calls and 168 faults. An earlier run found envelopes that were kept too long, and that is fixed.
+The second checker still exits with a failure in every run, on [two rules that the manual does not promise](#is-a-new-plan-a-broken-promise). The runs are short, and shared five busy cores, so they do not show that the goals for waits are met.
+
+## The runs on the release candidate
+
+| Run | Tool, seed | Network | Calls | Faults | Versions (audited) | Compared by digest | Verdict |
+|---|---|---|---|---|---|---|---|
+| 6 | Second, 831 | 3 coordinators, 6 OMOP sites; all six designs; 5 screens; 6 refreshes | 2,858 | 32 | 42 (15) | 13 | Only new plans: 4 versions, and 19 reads |
+| 7 | Second, 832 | 5, and 7 flat sites, all sealed; 3 series | 3,646 | 33 | 67 (15) | 2 | Only new plans: 1 version, and 3 reads |
+| 8 | `benchmarks.promises --hosts`, 833, with a probe's study every 2 s | 5, and 8 flat sites; 7 series | 13,886 | 22, and 65 at sites | 46 (46) | 31 | All 40 pass |
+| 9 | Second, 834 | 5, and 6 OMOP sites; all six designs; 2 screens; 3 refreshes | 1,663 | 16 | 28 (10) | 4 | Only new plans: 4 versions, and 19 reads |
+
+| Struck | By |
+|---|---|
+| Coordinators | Kills, pauses and power cuts, of a minority or of all; a lost region; cuts both ways, one way and of some links; lost packets; skew; slow and full disks, of a minority or of all; old, empty, damaged and restored disks; lost keys; a rolling restart; shrinking and growing |
+| Sites | Kills, pauses, power cuts, skew, slow, full and empty disks, zeroed blocks, withdrawals, and all reconnecting at once. Of the nine refreshes, one was killed and three lost power |
+
+Every read of an earlier round that run 6 or 7 flagged had a later `plan`, and the stricter rule on plan and round passed in all four.
+Of 89 distinct intervals with a known truth, 86 held it, and the worst was 2.3 standard errors off. They share their patients, so that is no measure of coverage.
+
+**Waits were long.** In run 8 the probe waited up to 18 s around a minority's fault, and 25 s around a kill of all. The cores were so short that the recorder itself stalled for 15 s of that spell. One study was pending for 439 s.
+In run 7 an export took 4.2 s at a sound coordinator, just after another was killed. The cause of [such slow exports](check-of-streams-and-designs.md#the-finds) is still not known.
+
+| Promise | Checked |
+|---|---|
+| Nothing acknowledged is lost, stale or partial; a version never changes; one key, one study, one ending; every study ends | In all four runs |
+| One summary a site, from one round; an offline audit gives the same bits | In all. Summaries were recomputed from clean tables only in run 8, and so for no OMOP study |
+| Absences are marked, and the coverage rule holds; a site logs what it sent | In all |
+| A study keeps its extract, and a later one uses the new | In runs 6 and 9, for 387 sites' counts |
+| A minority's fault fails no call elsewhere; envelopes are deleted | In runs 6, 7 and 9 |
+| Summaries have one size; the client fails over by itself | In run 8 |
+
+**Not checked:**
+
+- What [a client's record cannot show](../docs/promises.md#what-a-clients-record-cannot-show), such as that nothing but summaries leaves a site.
+- Separate machines, more than 8 sites, a rolling upgrade from 0.6.0, web proxies, revocation, `--repeats` and `--cold`.
+- An OMOP site large enough for child processes, a refresh that lasts more than seconds, a refresh of a flat table on this commit, and a screen that needs approval.
+- Whether the estimates of matched studies, grace periods, values and screens are near a truth. The tables give none for them.
 
 ## The tools
 
@@ -20,6 +58,7 @@ Someone who wrote none of the product recorded clients while nodes failed, and c
 | 2 | `edb27557` | Second, 811 | 3, and 6 OMOP sites; 4 screens; 12 refreshes | 3,141 | 38 | 61 (15) | 25 | **Failed:** envelopes were kept. Also 7 flags for new plans |
 | 3 | `f08c279a` | Second, 812 | 5, and 7 flat sites, two unsealed; 12 series; 2 refreshes | 4,403 | 36 | 108 (15) | 0 | 1 flag for a new plan, and 1 for a study that rightly failed |
 | 4 | `f08c279a` | `--hosts`, 802 | 3, and 8 flat sites | 8,948 | 17, and more at sites | 45 (45) | 18 | All 40 pass |
+| 5 | `56bdbcd5` | Second, 813 | 5, and 6 OMOP sites; 1 screen; 7 refreshes | 2,696 | 29 | 36 (15) | 15 | 5 flags for new plans |
 
 The study that failed required a site with 9 eligible patients, and said so, as [the manual](../docs/rounds.md#how-a-site-counts-in-the-shares) promises. The second checker flags any failure but a withdrawal's.
 
@@ -38,7 +77,7 @@ No. The second checker has two rules that a new plan breaks, and they were left 
 | Its rule | Why that is no promise |
 |---|---|
 | A later version answers the same round | The promise is that *each* estimate have one summary a site from one round. The rule is from an older manual. That of 0.6.0 already said that a published study may be planned again |
-| A pending study's `progress.round` never falls | It is 0 whenever no round is open, and `progress.plan` rises at that moment. The reader sees a later state, and not a stale one. The manual did not say what `round` means |
+| A pending study's `progress.round` never falls | It is 0 whenever no round is open, and `progress.plan` rises at that moment. The reader sees a later state, and not a stale one. The manual now says so |
 
 A line in a log does not show that a new plan was sound, so both checkers now test what is promised instead. The pair of plan and round never falls. A version from another round has a logged misfit,
 shares no summary with the version before, keeps every earlier site in all its rounds, and adds a site that had missed planning. Every flagged version passed these.
@@ -67,5 +106,7 @@ What stalled it is not known. So the goal of 2 s for a death or return was met o
 | Repeat the last faults until two such studies publish, at most eight times | On overloaded cores it used all eight, and 454 s. It can still fail by chance |
 | The same with no cap | Not built. It cannot fail, but has no bound on its time |
 | **Keep a study of one site pending, since no round can close without it. After the load, strike one study of every site, alone** | 357 s beside that run. Of 15 versions compared, 9 were made during a fault. The lone study is asked again if a site misses a round. In three runs it was not |
+
+It is weaker in one respect: a study of every site that is compared after damage at sites now comes only by chance.
 
 `clients_fail_over` excuses a write while every disk is full. That is right: the manual tolerates a minority of full disks, an export is logged before it is sent, and no read is excused.
