@@ -1,6 +1,7 @@
 # The check of release 0.7.0's promises
 
-Someone who wrote none of the product recorded clients while nodes failed, and checked the record against [each promise](../docs/promises.md). 
+Someone who wrote none of the product recorded clients while nodes failed, and checked the record against [each promise](../docs/promises.md).
+
 **On the release candidate, `9faba077`, no promise was found broken** in 22,053 calls and 168 faults. An earlier run found envelopes that were kept too long, and that is fixed.
 The second checker still exits with a failure in every run, on [two rules that the manual does not promise](#is-a-new-plan-a-broken-promise). The runs are short, and shared five busy cores, so they do not show that the goals for waits are met.
 
