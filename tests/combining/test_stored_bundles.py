@@ -25,6 +25,7 @@ FROZEN = {
     4: "051d23323779a1beec1bc1d8c50067c1b65bdc16c0a16b3a7cfe364f49089216",
     5: "a80e829c2aa5913c517d0693deaaed8078baff7864ccde9bfbd488104dc12aaa",
     6: "074ced9c0ceddf2d27db34ff457200ce1a851fbce786c0830666c433ba455bd0",
+    7: "2df21e845d1fdd59d5498e85431b71856cf530e19847633db1285c31013a755a",
 }
 PLAIN = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__), "OPENBLAS_CORETYPE": "Nehalem"}
 

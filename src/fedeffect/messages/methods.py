@@ -4,4 +4,4 @@ A published estimate must recompute bit for bit. So a release that changes a bit
 and first copies the code of the last method into `fedeffect_frozen`.
 """
 
-METHOD = 7
+METHOD = 8

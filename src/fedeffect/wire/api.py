@@ -11,7 +11,7 @@ Delay = Literal["computing", "sending", "queued", "held", "stuck", "offline", "o
 HeldFor = Literal["review", "budget", "coordinators"]
 Trouble = Literal["table", "not_refreshed", "disk_full", "disk", "policy", "machine", "unconfirmed"]
 
-PROTOCOL = 7
+PROTOCOL = 8
 """The version of the rounds' messages. A release raises it if the one before could refuse or misread them.
 
 A site answers only requests of its own protocol, and waits while the coordinators have another. A study that

@@ -1,0 +1,143 @@
+"""The main outcome over time: its curves, the time that it takes away, and its crude rates."""
+
+import math
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+from msgspec.structs import astuple
+
+from ...combining.estimate.intervals import multiplied
+from ...combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
+from ...combining.totals.carrying import Figure
+from ...combining.totals.counts import least_shown
+from ...combining.totals.hazards import Course, LogRatio
+from ...combining.totals.network import Network
+from ...combining.totals.ratios import CONTROL, TREATED, TwoArms
+from ...combining.totals.reading import Reading
+from ...combining.totals.stating import Contrast, exponentiated
+from ...exact.maths import Floats, floats, log, total
+from ...exact.monotone import rising_to_last
+from ...messages.score.plan import CURVE_EDGES, CURVE_POINTS
+
+_DEGREES = 1e6
+
+
+def survival(network: Network, headline: Interval) -> Survival | None:
+    follow_up = network.request.question.follow_up
+    if follow_up is None:
+        return None
+    origin = follow_up.landmark or 0.0
+    period = follow_up.horizon - origin
+
+    state = network.of_figure
+    edges = network.plan.headline.edges
+    earlier: list[Figure] = [partial(_risks, by=edges.index(share)) for share in CURVE_EDGES[:-1]]
+
+    def risks(arm: int) -> list[Interval | None]:
+        return _rising([state(figure, partial(Contrast.arm, arm=arm)) for figure in [*earlier, _headline]])
+
+    times = [*(origin + period * point / CURVE_POINTS for point in range(1, CURVE_POINTS)), follow_up.horizon]
+    differences = [*(state(figure, Contrast.difference) for figure in earlier), headline]
+    curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences, _at_risk(network.everyone))
+    # A lacking covariate may confound the competing event alone.
+    gone_by = network.weighing_gaps(partial(_time_lost, to_either=_has_deaths(network)))
+    gone = state(gone_by, Contrast.difference)
+    lost = state(partial(_time_lost, to_either=False), Contrast.difference)
+    return Survival(gone and multiplied(gone, -period), tuple(curve), lost and multiplied(lost, period))
+
+
+def _has_deaths(network: Network) -> bool:
+    """False if every site says that its tables have none."""
+    return any(network.summaries[site].arrays.get("omop_has_deaths", [1])[0] for site in network.sites)
+
+
+def _at_risk(reading: Reading) -> list[AtRisk]:
+    """At each of the curve's times. The counts are made to add up to the arms' rows, which have less
+    noise."""
+    last_seen = reading.totals.part("last seen")
+    assert last_seen is not None
+    counts = last_seen.values + (reading.rows - total(last_seen.values, 0)) / len(last_seen.values)
+    left = reading.rows - np.maximum.accumulate(np.add.accumulate(counts[:-1]).clip(0.0))
+    passed = np.arange(1, len(counts))
+    noise = last_seen.variances.max() * passed * (len(counts) - passed) / len(counts)
+    found = []
+    for by_arm, variance in zip(left.tolist(), noise.tolist(), strict=True):
+        control, treated = (
+            round(each) if each >= least_shown(variance, last_seen.min_cell) else None for each in by_arm
+        )
+        found.append(AtRisk(treated, control))
+    return found
+
+
+def _rising(risks: list[Interval | None]) -> list[Interval | None]:
+    """A cumulative risk never falls, so neither do the ends of its intervals."""
+    estimates, lows, highs = floats([astuple(risk) for risk in risks if risk is not None]).T
+    fitted = (
+        rising_to_last(each, np.square(highs - lows) / 16).tolist() for each in (estimates, lows, highs)
+    )
+    rising = map(Interval, *fitted)
+    return [None if risk is None else next(rising) for risk in risks]
+
+
+def _headline(reading: Reading) -> Contrast | None:
+    return reading.headline
+
+
+def _risks(reading: Reading, by: int) -> Contrast | None:
+    course = reading.course(reading.totals.plan.headline)
+    headline = reading.while_followed(reading.totals.plan.headline)
+    if course is None or headline is None or (reading.stops_short and by > course.followed_to()):
+        return None
+    return _with_allowances(reading, headline, reading.curve[by], _missed(reading, course)[:, by])
+
+
+def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
+    course = reading.course(reading.totals.plan.headline)
+    timing = reading.totals.part("timing 0.0")
+    if course is None or timing is None or reading.headline is None or reading.stops_short:
+        return None
+    by_edge = _missed(reading, course)
+    by_horizon = replace(reading.headline.arms, values=reading.headline.arms.values - by_edge[:, -1])
+    arms = course.time_lost(reading.totals.of_endings(timing), by_horizon, to_either=to_either)
+    missed = total((by_edge[:, :-1] + by_edge[:, 1:]) / 2 * np.diff(course.edges))
+    return _with_allowances(reading, reading.headline, replace(arms, values=arms.values + missed), missed)
+
+
+def _missed(reading: Reading, course: Course) -> Floats:
+    """(arms, edges): the risk that the weighted curves lack, since some hospitals stop short."""
+    in_all = reading.curve_shortfall * course.risks(len(course.edges) - 1).values * (not reading.stops_short)
+    return in_all[:, None] * course.accrued_unseen()
+
+
+def _with_allowances(reading: Reading, headline: Contrast, arms: TwoArms, missed: Floats) -> Contrast:
+    """A figure of the weighted curves has the part of the headline's bias that has accrued by then."""
+    accrued = min(float(np.max(arms.values / np.maximum(headline.arms.values, 1e-12))), 1.0)
+    either_way = reading.trimmed * abs(float(arms.values[1] - arms.values[0])) + float(np.abs(missed).max())
+    below, above = (each * accrued + either_way for each in headline.allowances)
+    return Contrast(arms, (below, above), correction=headline.correction * accrued)
+
+
+def rates(network: Network, arms: Arms) -> Rates | None:
+    """Each arm's crude rate and their ratio. Intervals take the events as Poisson, and add the noise."""
+    follow_up = network.request.question.follow_up
+    events = network.everyone.totals.part("events 0.0")
+    periods = network.everyone.totals.part("time at risk")
+    if follow_up is None or events is None or periods is None:
+        return None
+    period = follow_up.horizon - (follow_up.landmark or 0.0)
+    logs: dict[int, LogRatio] = {}
+    by_arm = {}
+    for arm, shown in ((TREATED, arms.treated.events), (CONTROL, arms.control.events)):
+        time = max(float(periods.values[arm]), 0.0)
+        if shown is not None and time > max(2 * math.sqrt(periods.variances[arm]), 1e-6):
+            variance = (shown + events.variances[arm]) / (shown * shown) + periods.variances[arm] / (
+                time * time
+            )
+            logs[arm] = LogRatio(float(log(shown / (time * period))), math.sqrt(variance), _DEGREES)
+        by_arm[arm] = ArmRate(time * period, shown, exponentiated(logs[arm]) if arm in logs else None)
+    ratio = None
+    if len(logs) == 2:
+        error = math.sqrt(math.fsum(each.standard_error * each.standard_error for each in logs.values()))
+        ratio = exponentiated(LogRatio(logs[TREATED].estimate - logs[CONTROL].estimate, error, _DEGREES))
+    return Rates(by_arm[TREATED], by_arm[CONTROL], ratio)

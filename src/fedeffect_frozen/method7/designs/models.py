@@ -1,0 +1,27 @@
+"""The shared models that a design needs beyond those of the treatment and the outcome."""
+
+from typing import ClassVar
+
+import numpy as np
+from msgspec import UNSET, UnsetType
+
+from ..exact.maths import Floats
+from ..messages.cohort.encoding import Codes, Encoding
+from ..messages.learner.problem import Covariate, Model
+from ..study.model import Question
+
+
+class Models:
+    features: ClassVar[int | None] = None
+    """The Fourier features to balance, unless the study says. None lets the learner choose."""
+    usual_rows: int | UnsetType = UNSET
+    """As a `Problem`'s."""
+    covariates: tuple[Covariate, ...] = ()
+    """Those that all models read beyond the study's own. The design's `View` has their codes."""
+
+    def __init__(self, question: Question, encoding: Encoding) -> None:
+        self.models: list[Model] = []
+
+    def labels(self, codes: Codes) -> Floats:
+        """From the codes of the design's columns, a row for each of `models`, with NaN for a blank."""
+        return np.empty((0, codes.shape[1]))

@@ -1,0 +1,190 @@
+"""What a site says of the OMOP tables behind its Profile and Score summaries.
+
+A site makes these arrays safe to send as they are, so they get no further noise.
+"""
+
+from dataclasses import dataclass
+from itertools import compress
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ...exact.message import Message
+from ...messages import layout
+from ...messages.gaps import shares_of
+from ...study.model import Question
+from ...study.omop import columns
+from ...study.omop.design import outcomes_of
+from ...study.omop.domains import DOMAINS, Domain
+from ...study.omop.reasons import REASONS
+
+VERSION_BYTES = 48
+NAME_BYTES = 112
+BARRED_MARKS = 1024
+"""A concept's mark is its place among those that a request lists, modulo this."""
+_DIGITS = (10, 11, 12, 13, 14, 16, 18, 20, 22, 25, 28, 32, 36, 40, 45, 50, 56, 63, 70, 80, 90)
+STEPS = np.array([*range(10), *(digits * 10**power for power in range(9) for digits in _DIGITS)])
+"""The counts to which a site rounds its account of records."""
+
+OFFERED_MEASUREMENTS = 24
+"""In Profile, a site describes this many of its commonest measurements after the covariates. A judgement."""
+
+
+@dataclass(frozen=True)
+class SiteProvenance:
+    vocabulary: str
+    release: str
+    set_hashes: dict[str, int]
+    """0 for a concept set that the site cannot use."""
+    recorded_sets: set[str]
+    """Those in which enough patients have a record."""
+    unmapped_percent: dict[Domain, int]
+    measurement_names: dict[str, str]
+    """For those among the covariates of which enough patients have a value."""
+    domains: set[Domain]
+    """Those that it allows, and whose table has a row."""
+    used_domains: set[Domain]
+    """Those in which enough of its cohort have a history with standard concepts."""
+    has_deaths: bool
+    has_outage: bool
+    barred: frozenset[int]
+    """In Score: the marks of the concepts that the sparse model reads and its policy bars."""
+    outcomes: dict[str, tuple[float, Domain]]
+    """For those that enough of its people have: a lower bound on their share, and the usual domain."""
+    unrecorded_outcomes: set[str]
+    """In Score: those that it is left out of."""
+    local_names: dict[str, int]
+    """The `mark_of_names` of each set that lists local ids."""
+    scales: dict[str, tuple[float, float]]
+    """In Profile: a rough median and spread of each of the `latest_values` that many patients have."""
+    people: dict[str, int]
+    """About how many in its whole database have a record of each set. 0 if they are too few to show."""
+    doubts: dict[tuple[str | None, str], int]
+    """About how many patients each reason touches, by concept set. None is for people and deaths."""
+    weighty_doubts: set[tuple[str | None, str]]
+    """Those that could move the answer, though the site has stayed in."""
+
+
+class UsualOutcome(Struct, frozen=True):
+    """How the sites that record an outcome do so, in their whole databases."""
+
+    least_share: float
+    domains: tuple[Domain, ...]
+
+
+def shapes(question: Question, describes: bool) -> layout.Shapes:
+    """Concept sets are in the order of their names. A measurement is its concept and its unit."""
+    if not question.intake.has_provenance:
+        return {}
+    sets = len(question.concepts or ())
+    outcomes = len(outcomes_of(question))
+    return {
+        "omop_domains": ("uint8", (len(DOMAINS),)),
+        "omop_used_domains": ("uint8", (len(DOMAINS),)),
+        "omop_has_deaths": ("uint8", (1,)),
+        "omop_has_outage": ("uint8", (1,)),
+        "omop_barred": ("uint8", (BARRED_MARKS // 8,)),
+        "omop_outcome_shares": ("uint8", (outcomes,)),  # as `halvings`
+        "omop_outcome_domains": ("uint8", (outcomes,)),
+        "omop_unrecorded": ("uint8", (outcomes,)),
+        "omop_versions": ("uint8", (2, VERSION_BYTES)),
+        "omop_set_hashes": ("int64", (sets,)),
+        "omop_recorded_sets": ("uint8", (sets,)),
+        "omop_local_names": ("int64", (sets,)),
+        "omop_account": (
+            "uint8",
+            (sets + 1, 1 + len(REASONS)),
+        ),  # places in `STEPS`, of those used and doubted
+        "omop_weighty": ("int64", (sets + 1,)),  # a bit for each reason
+        "omop_scales": ("float64", (len(latest_values(question)), 2)),
+        "omop_homes": ("uint8", (sets,)),  # a bit for each domain
+        "omop_unmapped_percent": ("uint8", (len(DOMAINS),)),
+        "omop_names": ("uint8", (len(measurements_of(question)), NAME_BYTES)),
+        "omop_measurements": ("int64", (OFFERED_MEASUREMENTS * describes, 2)),
+    }
+
+
+def check(summary: Message) -> None:
+    layout.check_range(summary, "omop_versions", ord(" "), ord("~"))
+    layout.check_range(summary, "omop_names", ord(" "), ord("~"))
+    for name in (
+        "recorded_sets",
+        "domains",
+        "used_domains",
+        "has_deaths",
+        "has_outage",
+        "unrecorded",
+    ):
+        layout.check_range(summary, f"omop_{name}", 0, 1)
+    layout.check_range(summary, "omop_outcome_domains", 0, len(DOMAINS) - 1)
+    layout.check_range(summary, "omop_scales", [-1e40, 0], 1e40)
+    layout.check_range(summary, "omop_account", 0, len(STEPS) - 1)
+    layout.check_range(summary, "omop_unmapped_percent", 0, 100)
+    layout.check_range(summary, "omop_measurements", 0, columns.LARGEST_ID)
+
+
+def read_provenance(question: Question, summary: Message) -> SiteProvenance:
+    arrays = summary.arrays
+    vocabulary, release = (each.tobytes().decode().strip() for each in arrays["omop_versions"])
+    sets = sorted(question.concepts or ())
+    names = (each.tobytes().decode().strip() for each in arrays["omop_names"])
+    outcomes = outcomes_of(question)
+    shares = (shares_of(arrays["omop_outcome_shares"]) / 2).tolist()
+    recorded = zip(outcomes, shares, arrays["omop_outcome_domains"].tolist(), strict=True)
+    rows = [*sets, None]
+    scales = zip(latest_values(question), arrays["omop_scales"].tolist(), strict=True)
+    account = STEPS[arrays["omop_account"]]
+    return SiteProvenance(
+        vocabulary,
+        release,
+        dict(zip(sets, arrays["omop_set_hashes"].tolist(), strict=True)),
+        {name for name, is_recorded in zip(sets, arrays["omop_recorded_sets"], strict=True) if is_recorded},
+        dict(zip(DOMAINS, arrays["omop_unmapped_percent"].tolist(), strict=True)),
+        {column: name for column, name in zip(measurements_of(question), names, strict=True) if name},
+        domains=set(compress(DOMAINS, arrays["omop_domains"])),
+        used_domains=set(compress(DOMAINS, arrays["omop_used_domains"])),
+        has_deaths=bool(arrays["omop_has_deaths"][0]),
+        has_outage=bool(arrays["omop_has_outage"][0]),
+        barred=frozenset(np.flatnonzero(np.unpackbits(arrays["omop_barred"])).tolist()),
+        outcomes={name: (share, DOMAINS[domain]) for name, share, domain in recorded if share},
+        unrecorded_outcomes=set(compress(outcomes, arrays["omop_unrecorded"])),
+        local_names={
+            name: mark for name, mark in zip(sets, arrays["omop_local_names"].tolist(), strict=True) if mark
+        },
+        scales={column: (centre, spread) for column, (centre, spread) in scales if spread},
+        people=dict(zip(sets, account[:-1, 0].tolist(), strict=True)),
+        doubts={
+            (rows[row], [*REASONS][at]): int(account[row, 1 + at]) for row, at in np.argwhere(account[:, 1:])
+        },
+        weighty_doubts={
+            (row, reason)
+            for row, bits in zip(rows, arrays["omop_weighty"].tolist(), strict=True)
+            if bits
+            for at, reason in enumerate(REASONS)
+            if bits >> at & 1
+        },
+    )
+
+
+def latest_values(question: Question) -> list[str]:
+    """The lookbacks and measures of a latest value."""
+    summed_up = (question.lookbacks or {}) | (question.measures or {})
+    return sorted(name for name, each in summed_up.items() if each.units)
+
+
+def measurements_of(question: Question) -> list[str]:
+    return [name for name in question.covariates if columns.measured(name)]
+
+
+def padding(count: int) -> list[str]:
+    return [columns.measurement(0, unit) for unit in range(count)]
+
+
+def with_measurements(question: Question, measurements: list[str]) -> Question:
+    return replace(question, covariates=(*question.covariates, *measurements))
+
+
+def with_room_for_measurements(question: Question) -> Question:
+    """A question with as many columns as a Profile summary describes."""
+    return with_measurements(question, padding(OFFERED_MEASUREMENTS * question.intake.has_history))

@@ -1,0 +1,137 @@
+"""A study's concept sets taken together: what each one reads, through any others."""
+
+from collections.abc import Iterable, Mapping
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from ...study.errors import StudyError
+from ...study.omop.criteria.base import Read, checked_size, reads_of
+from ...study.omop.criteria.sources import codeset_name
+from ...study.omop.sets import Codeset, Cohort, Concepts, ConceptSet
+from ...study.spelling import unknown
+
+# These limits are judgements: above ordinary use, and low enough to bound a site's work.
+MAX_CRITERIA = 5000
+_MOST_READS = 2000  # of one set
+_DEEPEST = 12  # sets that rest on one another
+
+_TOO_DEEP = f"Concept sets may rest on one another at most {_DEEPEST} deep."
+
+_OF_RECORDS = (*Concepts.__struct_fields__, "results", "ignored_results", "names", "discharged_to")
+_RECORDS = "(records)"  # in place of a set's own name, which would pass for a circle
+
+
+def is_helper(name: str) -> bool:
+    """Whether a set is a part of another's definition. It then has no column, and no summary names it."""
+    return "." in name
+
+
+def with_helpers(written: Mapping[str, ConceptSet]) -> dict[str, ConceptSet]:
+    """Each list of concepts that a definition reads becomes a set, so that its records are accounted for."""
+    sets = dict(written)
+    for name, each in written.items():
+        if each.is_selective and each.included:
+            lists = {key: getattr(each, key) for key in _OF_RECORDS}
+            sets[f"{name}.records"] = ConceptSet(**lists)
+            sets[name] = replace(each, of=f"{name}.records", **dict.fromkeys(lists, ()))
+    for name, codeset in _codesets(written).items():
+        sets[name] = ConceptSet(**{key: getattr(codeset, key) for key in Concepts.__struct_fields__})
+    sets |= {
+        name: replace(sets[each.next], next=each.next) for name, each in sets.items() if each.next in sets
+    }
+    return dict(sorted(sets.items()))
+
+
+def _codesets(sets: Mapping[str, ConceptSet]) -> dict[str, Codeset]:
+    cohorts = (each.cohort for each in sets.values() if each.cohort)
+    return {codeset_name(key): codeset for each in cohorts for key, codeset in each.codesets.items()}
+
+
+@lru_cache(256)
+def _reads_alone(concepts: ConceptSet) -> tuple[Read, ...]:
+    """Of an ATLAS definition, which reads no named set. Every round asks it again."""
+    return reads_of(concepts.criteria(_RECORDS), lambda _: ())
+
+
+class Definitions:
+    """Of sets that are `with_helpers`."""
+
+    def __init__(self, sets: Mapping[str, ConceptSet]) -> None:
+        self.sets = sets
+        self.codesets = _codesets(sets)
+        self._reads: dict[str, tuple[Read, ...]] = {}
+        self._depths: dict[str, int] = {}
+
+    def reads(self, name: str, readers: tuple[str, ...] = ()) -> tuple[Read, ...]:
+        """Itself first. Raises `StudyError` if it cannot be worked out."""
+        if name in self._reads:
+            return self._reads[name]
+        if name not in self.sets:
+            choices = (each for each in self.sets if not is_helper(each))
+            raise StudyError(f"{unknown('concept set', name, choices)} Define it under [concepts].")
+        if name in readers:
+            raise StudyError(
+                f"The concept set {name!r} is defined by itself. List its concepts in a set of their own, "
+                "and start from that one with `of`."
+            )
+        if len(readers) > _DEEPEST:
+            raise StudyError(_TOO_DEEP)
+        itself = (Read(concepts=name),)
+        if self.sets[name].is_plain:
+            return self._reads.setdefault(name, itself)
+        if self.sets[name].translated and not self.sets[name].operands:
+            found = _reads_alone(self.sets[name])
+        else:
+            found = reads_of(
+                self.sets[name].criteria(_RECORDS),
+                lambda other: itself if other == _RECORDS else self.reads(other, (*readers, name)),
+            )
+        self._depths[name] = 1 + max(
+            (self._depths.get(each, 0) for each in self.sets[name].operands), default=0
+        )
+        if self._depths[name] > _DEEPEST:  # whichever set was asked for first
+            raise StudyError(_TOO_DEEP)
+        if len(found) > _MOST_READS:
+            raise StudyError(f"The concept set {name!r} reads other sets in over {_MOST_READS:,} ways.")
+        self._reads[name] = tuple(dict.fromkeys([*itself, *found]))
+        return self._reads[name]
+
+    def with_operands(self, names: Iterable[str]) -> set[str]:
+        """These concept sets, and all that they read."""
+        return {read.concepts for name in names for read in self.reads(name) if read.concepts}
+
+    def with_origins(self, names: Iterable[str]) -> set[str]:
+        """These concept sets, and those whose episodes become theirs."""
+        reads = (read for name in names for read in self.reads(name))
+        return {read.concepts for read in reads if read.role == "origin" and read.concepts}
+
+    def keeps_fields(self, name: str) -> bool:
+        """Whether each of its episodes is still one record, with that one's value and position."""
+        sets = (self.sets[each] for each in self.with_origins([name]))
+        return all(each.gap_days is None and not each.cohort for each in sets)
+
+    def check(self) -> None:
+        """Raises `StudyError`."""
+        size = sum(checked_size(each.criteria(name)) - 1 for name, each in self.sets.items())
+        if size > MAX_CRITERIA:
+            raise StudyError(f"[concepts] may have {MAX_CRITERIA:,} criteria in all. It has {size:,}.")
+        for name, each in self.sets.items():
+            if each.cohort:
+                self._check_cohort(name, each.cohort)
+            self.reads(name)
+            if each.cause and not (self.sets[each.cause].is_plain and self.sets[each.cause].included):
+                raise StudyError(f"In {name!r}, `cause` must name a set that only lists concepts.")
+            if (each.value or each.position) and (each.cohort or not self.keeps_fields(each.of or name)):
+                raise StudyError(
+                    f"The concept set {name!r} asks for a value or a position, which the episodes of an "
+                    "ATLAS definition or of a set with `gap_days` do not have."
+                )
+
+    def _check_cohort(self, name: str, cohort: Cohort) -> None:
+        own = {codeset_name(key): codeset for key, codeset in cohort.codesets.items()}
+        reads = reads_of(cohort.criteria, lambda other: [Read(concepts=other)])
+        if not all(read.table and read.concepts in ("", *own) for read in reads):
+            raise StudyError(f"The ATLAS definition {name!r} may read only its own codesets.")
+        if any(self.codesets[key] != codeset for key, codeset in own.items()):
+            raise StudyError(f"{name!r} and another definition give one name to different codesets.")

@@ -1,0 +1,160 @@
+"""All in a study that decides the cohort which a site compiles for it."""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import UNSET, Struct, UnsetType
+
+from ...exact.message import canonical_json, sha256
+from ...study.model import Question
+from ...study.omop import columns
+from ...study.omop.definitions import Definitions, is_helper, with_helpers
+from ...study.omop.domains import DOMAINS, Domain
+from ...study.omop.measures import measured_sets
+from ...study.omop.sections import Entry, Lookback, NewUsers, Window
+from ...study.omop.sets import ConceptSet, as_set
+from ...support.caching import cached_property
+
+
+class CovariateWindow(NamedTuple):
+    """The days, and the domains, whose records make one set of flags in a patient's history."""
+
+    days: Window
+    domains: tuple[Domain, ...] = DOMAINS
+
+
+DEFAULT_WINDOWS = (
+    CovariateWindow((-365, -1)),
+    CovariateWindow((-30, -1)),
+    # The indication is often first coded on day 0. What is given or done then may be the treatment.
+    CovariateWindow((0, 0), ("condition", "measurement", "observation", "visit")),
+)
+
+
+class Design(Struct, frozen=True, dict=True):
+    """It holds no condition, so studies that differ in `cohort`, subgroups or modifiers share one table."""
+
+    new_users: NewUsers | None
+    entry: Entry | None
+    concepts: dict[str, ConceptSet]
+    """With their helpers, in the order of their names."""
+    lookbacks: dict[str, Lookback]
+    outcomes: tuple[str, ...]
+    """The main outcome first, then the secondary ones and the negative controls."""
+    horizon: int
+    from_discharge: bool = False
+    """Whether the horizon and the days at risk count from the entry episode's last day."""
+    measures: tuple[str, ...] | UnsetType = UNSET
+    """The `lookbacks` that are outcomes. If there are any, `outcomes` has the sets that they read."""
+
+    @cached_property
+    def definitions(self) -> Definitions:
+        return Definitions(self.concepts)
+
+    @cached_property
+    def digest(self) -> str:
+        return sha256(canonical_json(self))
+
+    @property
+    def named(self) -> list[str]:
+        """The concept sets that the analyst wrote."""
+        return [name for name in self.concepts if not is_helper(name)]
+
+    @property
+    def index(self) -> NewUsers | Entry:
+        section = self.new_users or self.entry
+        assert section
+        return section
+
+    @property
+    def baseline(self) -> tuple[CovariateWindow, ...]:
+        listed = self.index.covariate_days
+        return DEFAULT_WINDOWS if listed is UNSET else tuple(map(CovariateWindow, listed))
+
+    @property
+    def windows(self) -> tuple[CovariateWindow, ...]:
+        """The `baseline`, and then one for what has become known in a grace period."""
+        return *self.baseline, *[CovariateWindow((0, self.grace - 1))] * bool(self.grace)
+
+    @property
+    def arms(self) -> tuple[str, str]:
+        """The concept sets that decide day 0 and the treatment."""
+        if isinstance(self.index, NewUsers):
+            return self.index.target, self.index.comparator
+        return self.index.event, self.index.treatment
+
+    @property
+    def unadjusted(self) -> set[str]:
+        """Those that are left out of the history. An entry event is common to both arms, and may confound."""
+        arms = self.arms[1:] if self.entry else self.arms
+        own = (read.concepts for arm in arms for read in self.definitions.reads(arm) if read.role == "origin")
+        settings = {setting for name in own if name and (setting := self.concepts[name].during)}
+        return {*arms, *(settings - {*self.arms}), *(self.index.excluded_covariates or ())}
+
+    @property
+    def landmark(self) -> int:
+        """Time at risk starts after this day."""
+        return self.index.landmark_days or 0
+
+    @property
+    def grace(self) -> int:
+        """The last day of the grace period, or 0 if there is none."""
+        return (self.entry and self.entry.grace_days) or 0
+
+    @property
+    def takes_all_episodes(self) -> bool:
+        return bool(self.entry and self.entry.episodes == "all")
+
+    @property
+    def censoring(self) -> tuple[str, ...]:
+        return self.index.censor_at or ()
+
+    def places(self, names: Iterable[str]) -> list[int]:
+        """The numbers by which queries know these concept sets, in rising order."""
+        wanted = set(names)
+        return [place for place, name in enumerate(self.concepts) if name in wanted]
+
+    def with_settings(self, names: Iterable[str]) -> set[str]:
+        """These concept sets, and all that they read."""
+        return self.definitions.with_operands(names)
+
+    def flag(self, name: str) -> str:
+        """The column that says whether a concept set was recorded before day 0."""
+        return columns.prior(name) if name in self.outcomes else name
+
+    def columns_of(self, name: str) -> list[str]:
+        """Every column that is worked out from this concept set."""
+        found = [self.flag(name)]
+        if name in self.outcomes:
+            found += [name, columns.days_to(name)]
+        if name == self.outcomes[0]:
+            found.append(columns.NO_PRIOR_OUTCOME)
+        found += [column for column, lookback in self.lookbacks.items() if lookback.concepts == name]
+        return found
+
+
+def design_of(question: Question) -> Design:
+    """For a question that `is_omop`."""
+    concepts = with_helpers({name: as_set(given) for name, given in (question.concepts or {}).items()})
+    follow_up, measures = question.follow_up, question.measures or {}
+    lookbacks = dict(sorted(((question.lookbacks or {}) | measures).items()))
+    horizon = math.floor(follow_up.horizon) if follow_up else max(each.days[1] for each in measures.values())
+    return Design(
+        question.new_users or None,
+        question.entry or None,
+        concepts,
+        lookbacks,
+        outcomes_of(question),
+        horizon,
+        bool(follow_up and follow_up.origin == "discharge"),
+        tuple(sorted(measures)) or UNSET,
+    )
+
+
+def outcomes_of(question: Question) -> tuple[str, ...]:
+    if question.measures:
+        return tuple(dict.fromkeys(measured_sets(question)))
+    return tuple(
+        dict.fromkeys((question.outcome, *(question.secondary_outcomes or ()), *question.negative_controls))
+    )
