@@ -282,3 +282,20 @@ def test_a_study_survives_its_file_and_the_form(section):
     written, faults = form.to_document(texts, "flat")
     assert not faults and not texts["other_keys"] and parse_study(written) == study
     assert "Within each hospital" in " ".join(protocol(study)["Assignment"])
+
+
+def test_like_hospitals_with_no_identifiers_do_not_all_pick_the_same_controls():
+    """With few flags, many controls tie. Each hospital's choice among them must be a draw of its own."""
+    errors = []
+    for seed in range(3):
+        draw, flags, tables = np.random.default_rng(seed), [f"flag_{seed}_{at}" for at in range(2)], {}
+        for site in range(24):
+            columns = {name: draw.random(1000) < 0.3 for name in flags}
+            score = np.sum([*columns.values()], axis=0)
+            columns["treated"] = draw.random(1000) < 0.1 + 0.05 * score
+            columns["died"] = draw.random(1000) < 0.3 + 0.1 * score - 0.1 * columns["treated"]
+            tables[f"site_{site}"] = MemoryTable.of(columns)
+        study = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "covariates": flags}
+        effect = run_study(parse_study(study | {"features": 4, "matching": {}}), tables).estimate.effect
+        errors.append((effect.estimate + 0.1) / ((effect.high - effect.low) / 3.92))
+    assert np.square(errors).sum() < 14  # chi-squared passes it once in 350

@@ -62,9 +62,9 @@ class Reweighted:
 
 
 class Score:
-    def __init__(self, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> None:
+    def __init__(self, site: str, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> None:
         """`learning` is as `fitting`, for the rows from which the models were learned."""
-        self.cohort, self.fitting, self.learning = cohort, fitting, learning
+        self.site, self.cohort, self.fitting, self.learning = site, cohort, fitting, learning
 
     def census_parts(self, request: Message) -> dict[str, Floats]:
         """Its own, among those of `Sums.census_parts`."""
@@ -92,5 +92,5 @@ class Score:
         return {}
 
 
-def score_of(question: Question, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> Score:
-    return part_of(question.design.folder, Score)(cohort, fitting, learning)
+def score_of(question: Question, site: str, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> Score:
+    return part_of(question.design.folder, Score)(site, cohort, fitting, learning)

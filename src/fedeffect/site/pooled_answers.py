@@ -133,7 +133,11 @@ def answer(
         cohort = rows_to("score" if is_scored else "count")
         encoded = cohort.encoded
         design = score_of(
-            header.question, cohort, partial(_under, cohort=cohort), lambda its: _under(its, rows_to("learn"))
+            header.question,
+            site,
+            cohort,
+            partial(_under, cohort=cohort),
+            lambda its: _under(its, rows_to("learn")),
         )
         if header.bridging:
             lacks = _lacks(header.question, cohort)

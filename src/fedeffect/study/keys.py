@@ -91,8 +91,8 @@ def fold_texts(texts: Any) -> Any:
     return pa.array([text and fold(text) for text in texts.to_pylist()], pa.string())
 
 
-def content_hashes(columns: Iterable[tuple[str, Values]], rows: int) -> Keys:
-    """A hash of each row's values, whatever the order of the columns."""
+def content_sums(columns: Iterable[tuple[str, Values]], rows: int) -> Keys:
+    """For each row, the sum of its cells' hashes. `content_keys` and `tie_breakers` order rows by it."""
     hashes = np.zeros(rows, np.uint64)
     for name, values in columns:
         if isinstance(values, Labels):
@@ -101,6 +101,14 @@ def content_hashes(columns: Iterable[tuple[str, Values]], rows: int) -> Keys:
             cells = np.where(np.isnan(values), np.inf, values + 0.0).view(np.uint64)
         hashes += mix(cells, hash64("column", name))
     return hashes
+
+
+def content_keys(content: Keys) -> Keys:
+    """The keys of rows that have no identifier, from their `content_sums`.
+
+    Within a range of the unmixed sums, each column depends on the others, so no page would be a sample.
+    """
+    return mix(content, hash64("row"))
 
 
 def tie_breakers(keys: Keys, content: Keys) -> Keys:

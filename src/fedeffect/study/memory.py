@@ -10,7 +10,14 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedeffect.exact.random import Keys
 from fedeffect.study.dates import AS_OFFSETS, Temporal, as_numbers, kind_of
-from fedeffect.study.keys import content_hashes, fold_texts, separate_twins, text_hashes, tie_breakers
+from fedeffect.study.keys import (
+    content_keys,
+    content_sums,
+    fold_texts,
+    separate_twins,
+    text_hashes,
+    tie_breakers,
+)
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.table import Kind, Labels, Listed, Values, fold, to_precision
 from fedeffect.support.caching import cached_property
@@ -31,10 +38,11 @@ class MemoryTable:
         identifiers = given.pop(IDENTIFIER, None)
         values = {name: _values(column) for name, column in given.items()}
         rows = len(next(iter(values.values())))
-        content = content_hashes(((name, _widened(column)) for name, column in values.items()), rows)
+        content = content_sums(((name, _widened(column)) for name, column in values.items()), rows)
         if identifiers is None:
-            keys, by_content = np.empty_like(content), np.argsort(content)
-            keys[by_content] = separate_twins(content[by_content])
+            keys = content_keys(content)
+            ranked = np.argsort(keys)
+            keys[ranked] = separate_twins(keys[ranked])
         else:
             keys = text_hashes(fold_texts(pa.array(identifiers)))
         order = np.lexsort((tie_breakers(keys, content), keys))

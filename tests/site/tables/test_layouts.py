@@ -30,8 +30,8 @@ from fedeffect.support.checked import Damaged
 from tests.site.tables.test_snapshots import snapshot_of, write_parquet
 
 STORED = Path(__file__).parents[2] / "fixtures" / "snapshots"
-"""Releases 0.1.0 to 0.3.0 wrote layouts 1 to 3, and 0.6.0 layout 5. All but 3 are of table.csv. Never write
-them again."""
+"""Releases 0.1.0 to 0.3.0 wrote layouts 1 to 3, 0.6.0 layout 5, and 0.7.0 layout 6, which is of flags.csv.
+Layouts 1, 2 and 5 are of table.csv. Never write them again."""
 
 
 def assert_same_rows(ours, theirs):
@@ -57,11 +57,11 @@ def with_ties_sorted(table):
     return SimpleNamespace(**same, read=lambda name, *_: read[name][order])
 
 
-def upgraded_site(tmp_path, version):
+def upgraded_site(tmp_path, version, source=None):
     """One whose unfinished study `s` is pinned to that version."""
     database = Database(Path(":memory:"))
     database.change("INSERT INTO pins VALUES (?, ?)", "s", version)
-    snapshots = Snapshots(tmp_path / "snapshots", Source(path=str(STORED / "table.csv")))
+    snapshots = Snapshots(tmp_path / "snapshots", source or Source(path=str(STORED / "table.csv")))
     return snapshots, Pins(database, snapshots, tmp_path / "pins")
 
 
@@ -78,7 +78,7 @@ def test_an_earlier_releases_snapshot_opens_but_no_study_begins_on_it(tmp_path, 
         pins.snapshot(SimpleNamespace(study="s", pin=token("s", version), submitted=0)),
         snapshots.current(),
     )
-    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 6)
+    assert (pinned.version, pinned.manifest.layout, fresh.manifest.layout) == (version, layout, 7)
     assert_same_rows(*map(with_ties_sorted, (pinned, fresh)))
     assert pins.snapshot(SimpleNamespace(study="s", pin=None, submitted=0)).version == fresh.version
 

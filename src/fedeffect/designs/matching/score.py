@@ -88,7 +88,8 @@ class Score(score.Score):
         header = header_of(request)
         question, plan = header.question, header.totals
         assert question.matching and plan
-        matching, salt = question.matching, hash64("matching", question.seed)
+        # Like rows have like keys at every site, so one order would pick the same controls everywhere.
+        matching, salt = question.matching, hash64("matching", question.seed, self.site)
         if plan.as_weighted != as_weighted(matching, plan.eligible):
             raise NotEstimable("The request's noise has no room for the study's matching.")
         shares, start = np.full(self.cohort.rows, np.nan, np.float32), 0

@@ -31,7 +31,7 @@ class Beginnings(Struct, frozen=True):
 
 
 class SnapshotManifest(Struct, frozen=True, kw_only=True):
-    layout: Literal[1, 2, 3, 4, 5, 6] = 1
+    layout: Literal[1, 2, 3, 4, 5, 6, 7] = 1
     """In layout 1 no column has a `bit`: a flag takes a byte, in a file of its own."""
     rows: int
     columns: dict[str, StoredColumn]
@@ -73,7 +73,8 @@ def redated(
         return structs.replace(new, extract_date=dated[version].extract_date)
 
     def is_other(old: SnapshotManifest) -> bool:
-        return old.settings == new.settings or old.rows != new.rows or old.extract_date != old.stated_date
+        is_read_alike = (old.settings, old.layout) == (new.settings, new.layout)
+        return is_read_alike or old.rows != new.rows or old.extract_date != old.stated_date
 
     def reads_as(name: str, old: SnapshotManifest) -> bool:
         """Other bytes have the same rows if the old settings make the old version of them."""

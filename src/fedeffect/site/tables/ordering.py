@@ -15,7 +15,7 @@ from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import KEYS, StoredColumn
 from fedeffect.site.tables.permutation import Permutation, Span, bucket_of, pieces, ranking
 from fedeffect.site.tables.scratch import Scratch
-from fedeffect.study.keys import content_hashes, separate_twins, tie_breakers
+from fedeffect.study.keys import content_keys, content_sums, separate_twins, tie_breakers
 from fedeffect.support.caching import cached_property
 
 RUN_ROWS = 1 << 19
@@ -81,7 +81,7 @@ class Sorter:
                 stored = np.arange(256).astype(column.dtype)
                 if column.kind == "text":
                     stored = stored.clip(-1, len(column.levels) - 1)
-                hashes = content_hashes([(name, column.decode(stored))], len(stored))
+                hashes = content_sums([(name, column.decode(stored))], len(stored))
                 tables[column.file] = hashes + tables.get(column.file, np.uint64(0))
         return tables
 
@@ -92,11 +92,11 @@ class Sorter:
         for name, column in self._columns.items():
             if column.file not in self._byte_hashes:
                 values = column.decode(self.scratch.load(column, *span)[rows])
-                hashes += content_hashes([(name, values)], len(hashes))
+                hashes += content_sums([(name, values)], len(hashes))
         return hashes
 
     def _store_content(self, span: Span) -> None:
-        self.scratch.write_at(KEYS.file, [(span[0], self._content(span))])
+        self.scratch.write_at(KEYS.file, [(span[0], content_keys(self._content(span)))])
 
     def _buckets(self, span: Span) -> NDArray[np.unsignedinteger]:
         return bucket_of(self.scratch.load(KEYS, *span), self._parts)

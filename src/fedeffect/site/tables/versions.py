@@ -11,8 +11,8 @@ from fedeffect.site.tables.columns import KEYS
 from fedeffect.site.tables.manifest import SnapshotManifest
 from fedeffect.support.checked import Checksums
 
-LAYOUT: Final = 6
-"""The snapshot layout. No study begins on an earlier one, whose release may have misread the table."""
+LAYOUT: Final = 7
+"""The snapshot layout. No study begins on an earlier one, which may have misread or misordered the table."""
 CHECKSUMMED = 3
 """From this layout a manifest is sealed, and a version hashes the files' block checksums, not the files."""
 
