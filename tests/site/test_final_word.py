@@ -154,9 +154,13 @@ async def test_a_held_study_shows_its_cohort_and_whether_it_is_over_budget(site)
     site.script.post("aimed", first_step(question(outcome="died AND n = 17", seed=1)))
     site.script.post("wide", first_step(question(cohort="age > 50")), owner="bob")
     await until(lambda: len(operator.held_studies(site.home.path)) == 2)
-    flags = {each.study: each.over_budget for each in operator.held_studies(site.home.path)}
-    assert flags == {"aimed": True, "wide": False}
     assert 'cohort = "age > 50"' in CliRunner().invoke(held, ["--home", str(site.home.path)]).output
+    for study in ("aimed", "wide"):  # the budget reads rows, so it judges only what has been approved
+        operator.approve(site.home.path, study)
+    assert (await site.script.answer("wide")).route == "summary"
+    again = await until(lambda: operator.held_studies(site.home.path))
+    assert {each.study: each.over_budget for each in again} == {"aimed": True}
+    assert "aimed" not in {call.parts["study"] for call in site.script.sent("summary", "refuse")}
 
 
 async def test_a_refusals_count_has_noise_that_only_adds_and_refusals_are_charged(site):

@@ -31,7 +31,7 @@ COMPARISONS: Mapping[str, Callable[[Any, Any], Any]] = {
     ">": operator.gt,
     ">=": operator.ge,
 }
-_NUMERAL = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)")
+_NUMERAL = re.compile(r"[-+]?(\d+(?:\.\d*)?|\.\d+)")
 _LETTERED_CODE = re.compile(r"[a-z]\d")
 _NUMERIC_CODE = re.compile(r"(?!0[\d*?])[\d*?]*(\.[\d?]*[1-9]\*)?")
 """A pattern that numbers can match. They keep no zeros at their start, and no zeros or point at their end."""

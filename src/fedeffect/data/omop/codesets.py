@@ -117,7 +117,6 @@ def fetch_stored(
             )
         engine.run(f"CREATE TEMP TABLE stored_{table} AS FROM ({' UNION ALL '.join(parts)}) ORDER BY place")
         engine.run("; ".join(copies))
-        lasts = "last_day" in source.fields and any(read.take == "days" for read in own)
-        if lasts and engine.rows(f"FROM stored_{table} WHERE last_day = {cdm.UNREAD} LIMIT 1"):
+        if any(read.take == "days" for read in own) and tables.has_unread_ends(source):
             raise Unusable(Problem(f"The site's column {fault_of(source, 'last_day')}"))
     return [f"stored_{table}" for table in by_table]

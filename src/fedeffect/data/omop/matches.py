@@ -150,8 +150,7 @@ def _add(
             FROM {rows} WHERE (reason IS NULL OR {is_near}) AND person NOTNULL""",
             domain=DOMAINS.index(domain),
         )
-        is_unread = f"last_day = {cdm.UNREAD} AND missed IS NULL AND {in_sets(design, lasting)}"
-        if lasts and engine.rows(f"FROM found WHERE {is_unread} LIMIT 1"):
+        if lasts and tables.has_unread_ends(table):
             raise Unusable(Problem(f"The site's column {fault_of(table, 'last_day')}"))
     for name in sorted(name for name in names if design.concepts[name].results):
         _judge_results(engine, tables, design, name)

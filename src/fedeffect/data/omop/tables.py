@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import pages
 from fedeffect.data.omop.arrays import Places, Whole, is_among, pieces_of, ranges, run_starts
-from fedeffect.data.omop.cdm import CdmTable
+from fedeffect.data.omop.cdm import UNREAD, CdmTable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
 from fedeffect.data.omop.pages import EVER, has_text
@@ -96,6 +96,11 @@ class Tables:
 
     def _parts_with(self, table: CdmTable, field: str) -> list[bool]:
         return [table.fields[field].column in columns for columns in self.store.table(table).parts]
+
+    def has_unread_ends(self, table: CdmTable) -> bool:
+        """Whether any record's last day is `UNREAD`. To ask it of some records would tell who has them."""
+        ends = (page.columns.get("last_day") for page in self.pages(table))
+        return any(each.base + each.most >= UNREAD for each in ends if each)
 
     def has_rows(self, table: CdmTable) -> bool:
         return bool(self.pages(table))

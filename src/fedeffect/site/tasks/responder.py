@@ -218,12 +218,10 @@ class Responder:
                 task, question
             )
             if is_reviewed and not self.approvals.is_approved(task.study, question):
-                if task.pin:  # nobody is asked to approve a study whose table is gone
-                    self._pins.snapshot(task, self._home.pin_secret(), aside, cohorts)
-                table = cohorts.current(aside) if cohorts else self.loader.current(aside)
-                asked = "", task.owner, question, self._check(table, policy, aside)
-                over_budget = self._budget.would_overspend(*asked, header_of(request).dry_run)
-                self._await_approval(task, question, came, over_budget=over_budget)
+                # Nothing is computed for it yet, since any fault or delay could tell of one patient.
+                if task.pin and not cohorts:  # nobody is asked to approve a study whose flat table is gone
+                    self._pins.snapshot(task, self._home.pin_secret(), aside)
+                self._await_approval(task, question, came)
             snapshot = self._pins.snapshot(task, secret := self._home.pin_secret(), aside, cohorts)
             pin = pin or token(task.study, policy.release.limits(snapshot.version, secret).secret)
             extract = extract_of(snapshot, secret)
@@ -375,19 +373,11 @@ class Responder:
             noise = self._budget.admit(task.study, task.owner, question, version, check.policy, verdict.noise)
         return noise
 
-    def _await_approval(
-        self,
-        task: site_api.Task,
-        question: Question,
-        since: datetime | None = None,
-        *,
-        over_budget: bool = True,
-    ) -> None:
-        """A hospital that reviews every study gives `since`. Analysts are not told what its budget found."""
-        held = Held("review" if since else "budget")
-        since = since or datetime.now(UTC)
-        if (decision := self.approvals.ask(task, question, since, over_budget=over_budget)) != "approved":
-            raise _Rejected if decision else held
+    def _await_approval(self, task: site_api.Task, question: Question, since: datetime | None = None) -> None:
+        """A hospital that reviews every study gives `since`. Otherwise the budget holds it."""
+        decision = self.approvals.ask(task, question, since or datetime.now(UTC), over_budget=not since)
+        if decision != "approved":
+            raise _Rejected if decision else Held("review" if since else "budget")
 
     def _answer_or_refusal(
         self,

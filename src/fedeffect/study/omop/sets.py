@@ -15,6 +15,7 @@ from fedeffect.study.omop.criteria.nested import COVERING, AnyOf, Chain, Related
 from fedeffect.study.omop.criteria.sources import Deaths, Of
 from fedeffect.study.omop.criteria.steps import Merge, Stockpile
 from fedeffect.study.omop.sections import ConceptIds, Days, Factor, Lookback, Section, UnitId, Window
+from fedeffect.study.omop.shapes import is_translation
 from fedeffect.study.spelling import unknown
 
 
@@ -64,9 +65,12 @@ class Cohort(Section, frozen=True, kw_only=True):
 @lru_cache(256)
 def _decoded(text: str) -> Cohort:
     try:
-        return msgspec.json.decode(text, type=Cohort)
+        if is_translation((cohort := msgspec.json.decode(text, type=Cohort)).criteria):
+            return cohort
+        fault = "no definition has these steps. Give the export itself, as the key `atlas`"
     except (ValueError, RecursionError) as error:
-        raise StudyError(f"A set's `translated` is no translation of an ATLAS definition: {error}.") from None
+        fault = str(error)
+    raise StudyError(f"A set's `translated` is no translation of an ATLAS definition: {fault}.")
 
 
 class Without(Section, frozen=True, kw_only=True, omit_defaults=True):

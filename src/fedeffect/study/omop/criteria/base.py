@@ -28,6 +28,7 @@ OWN = "."
 """In a `Read`, stands for the sets whose records became the episodes that a criterion is given."""
 ANY_TIME: Window = (-LONGEST_DAYS, LONGEST_DAYS)
 _MOST_STEPS, _DEEPEST = 100, 24
+_FARTHEST_DAY = 10_000_000  # from 1970: well past any stored date, and well within what DuckDB's can hold
 
 
 class Read(Lookback, frozen=True, kw_only=True):
@@ -156,6 +157,14 @@ def added(first: Window, second: Window) -> Window:
         -LONGEST_DAYS if -LONGEST_DAYS in (first[0], second[0]) else max(start, -LONGEST_DAYS),
         LONGEST_DAYS if LONGEST_DAYS in (first[1], second[1]) else min(end, LONGEST_DAYS),
     )
+
+
+def bounded(day: str) -> str:
+    """A computed day, kept within a range in which no later step overflows. A blank stays so.
+
+    A query that failed on some records would tell whether a patient has them.
+    """
+    return f"CASE WHEN {day} NOTNULL THEN greatest(-{_FARTHEST_DAY}, least({day}, {_FARTHEST_DAY})) END"
 
 
 def whole(query: str) -> str:

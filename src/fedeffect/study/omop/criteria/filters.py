@@ -39,7 +39,7 @@ _QUANTITIES: dict[Quantity, tuple[str, str]] = {
     "start": ("day", "a start"),
     "end": ("last_day", "an end"),
 }
-_NUMBER = r"([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)"
+_NUMBER = r"([-+]?(?:\d+(?:\.\d*)?|\.\d+)(?:e[-+]?\d+)?)"
 _COMPARISON = re.compile(rf"(<=|>=|<>|!=|<|>|=) ?{_NUMBER}|(between|not between) {_NUMBER} and {_NUMBER}")
 _DATES = range((datetime.date.min - EPOCH).days, (datetime.date.max - EPOCH).days + 1)
 

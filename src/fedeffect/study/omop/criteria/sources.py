@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from fedeffect.study.omop.criteria.base import Criterion, Naming, Read, Reads, Scope, Table, whole
+from fedeffect.study.omop.criteria.base import Criterion, Naming, Read, Reads, Scope, Table, bounded, whole
 from fedeffect.study.omop.domains import DOMAINS, TABLES, Domain
 
 _NEXT_DAY = "day + 1"
@@ -80,7 +80,7 @@ class Records(Criterion, frozen=True):
         if self.concepts and self.sources:
             has_source = f"source IN (FROM {scope.members(codeset_name(self.sources))})"
         dated = whole(f"FROM {records} WHERE day NOTNULL AND {has_source}")
-        last_day = _LAST_DAYS.get(self.table, "last_day")
+        last_day = bounded(_LAST_DAYS.get(self.table, "last_day"))
         return f"SELECT * REPLACE ({last_day} AS last_day, try_cast(value AS FLOAT) AS value) FROM ({dated})"
 
     def words(self, name: Naming) -> str:

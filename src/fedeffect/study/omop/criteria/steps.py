@@ -6,7 +6,17 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from fedeffect.study.omop.criteria.base import COLUMNS, Criterion, Naming, Read, Reads, Scope, merged, whole
+from fedeffect.study.omop.criteria.base import (
+    COLUMNS,
+    Criterion,
+    Naming,
+    Read,
+    Reads,
+    Scope,
+    bounded,
+    merged,
+    whole,
+)
 from fedeffect.study.omop.sections import EPOCH, LONGEST_DAYS, Days
 
 _TIES = ", ".join(dict.fromkeys(["id", *COLUMNS]))
@@ -82,8 +92,8 @@ class Stockpile(Criterion, frozen=True):
 
     def query(self, rows: str, scope: Scope) -> str:
         so_far = "OVER (PARTITION BY person ORDER BY day, last_day)"
-        return f"""SELECT * EXCLUDE (supplied, before)
-            REPLACE (max(day - before) {so_far} + supplied - 1 AS last_day)
+        last_day = bounded(f"max(day - before) {so_far} + supplied - 1")
+        return f"""SELECT * EXCLUDE (supplied, before) REPLACE ({last_day} AS last_day)
             FROM (
                 SELECT *, (sum(last_day - day + 1) {so_far})::BIGINT AS supplied, supplied - (
                     sum(last_day - day + 1) OVER (PARTITION BY person, day, last_day)
@@ -105,7 +115,7 @@ class Ends(Criterion, frozen=True):
 
     def query(self, rows: str, scope: Scope) -> str:
         day = {"start": "day", "end": "last_day", "observation": "last_observed"}[self.after]
-        return f"SELECT * REPLACE ({day} + {self.days:d} AS last_day) FROM {rows}"
+        return f"SELECT * REPLACE ({bounded(f'{day} + {self.days:d}')} AS last_day) FROM {rows}"
 
     def words(self, name: Naming) -> str:
         end = "the end of observation" if self.after == "observation" else f"its {self.after}"
