@@ -108,7 +108,6 @@ async def test_a_site_that_has_approved_nothing_replies_alike_whatever_she_has(t
 
 RECORDS = {"kind": "records", "table": "condition"}
 WHOLE = [RECORDS, {"kind": "observed"}, {"kind": "ends", "after": "observation"}, {"kind": "exit"}]
-NOT_HIV = {"kind": "listed", "field": "result", "ids": [cdm.HIV], "is_excluded": True}
 
 
 def translated(criteria):
@@ -124,7 +123,7 @@ def translated(criteria):
         [{"kind": "anyof", "parts": [WHOLE, WHOLE]}, *WHOLE[1:]],
         [RECORDS, {"kind": "related", "criteria": WHOLE}, *WHOLE[1:]],
         [*WHOLE[:-1], {"kind": "exit", "events": WHOLE}],
-        [RECORDS, {"kind": "group", "least": 0, "most": 0, "filters": [NOT_HIV]}, *WHOLE[1:]],
+        [RECORDS, {"kind": "group", "least": 1, "filters": [{"kind": "primary"}]}, *WHOLE[1:]],
     ],
 )
 def test_a_translation_has_only_the_steps_that_the_importer_makes(criteria):

@@ -206,7 +206,8 @@ TABLES = (
 )
 
 MAPPINGS = ("Maps to", "Concept replaced by")
-"""The only kinds of relationship that are kept."""
+AS_VALUE = "Maps to value"
+"""These three are the only kinds of relationship that are kept."""
 SEX_CONCEPTS = (8532, 8507)
 """In the order of `columns.SEXES`."""
 

@@ -55,9 +55,8 @@ _NONE = _Records(np.zeros(0, np.int64), np.zeros(0, np.int32), np.zeros(0, np.ui
 def take_census(tables: Tables, sets: Mapping[int, Whole], domains: Sequence[Domain]) -> dict[int, Tally]:
     """`sets` has the concepts at some places. Each is counted once for all studies."""
     counts = tables.store.counts
-    keys = {place: (*domains, sha256(ids.tobytes())) for place, ids in sets.items()} | {
-        DEATHS: (*domains, "")
-    }
+    read = *domains, tables.bars.listed
+    keys = {place: (read, sha256(ids.tobytes())) for place, ids in sets.items()} | {DEATHS: (read, "")}
     found = {place: tally for place, key in keys.items() if (tally := counts.get(key))}
     if places := sorted(keys.keys() - found.keys()):
         found |= zip(places, _counted(tables, [sets.get(place) for place in places], domains), strict=True)

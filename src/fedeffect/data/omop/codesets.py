@@ -113,7 +113,7 @@ def fetch_stored(
             parts.append(
                 f"""SELECT place::SMALLINT AS place, {field == "source"} AS is_by_source,
                     {DOMAINS.index(domain)}::UTINYINT AS domain, {fields}
-                FROM {rows} rows JOIN {sets} ANTI JOIN barred ON barred.concept = rows.concept"""
+                FROM {rows} rows JOIN {sets}"""
             )
         engine.run(f"CREATE TEMP TABLE stored_{table} AS FROM ({' UNION ALL '.join(parts)}) ORDER BY place")
         engine.run("; ".join(copies))

@@ -45,7 +45,7 @@ def read_covariates(
         UNION ALL SELECT person, choice, day0, observed_from, day FROM cohort JOIN choices USING (row)
         ORDER BY person, row"""
     ).values()
-    [barred], [arms] = (engine.arrays(f"SELECT concept FROM {name}").values() for name in ("barred", "arms"))
+    [arms] = engine.arrays("FROM arms").values()
     histories, unmapped = Histories(engine, tables.store, rows), {}
     struck, outcomes = first_day_outcomes(engine, design)
     is_struck = np.isin(row, struck)
@@ -76,7 +76,7 @@ def read_covariates(
                 found = found.filter(found["value"].is_valid())
             return picks.places, own, entries, found
 
-        for at, own, entries, found in tables.each(count, table, people, ~np.isin(concepts, barred), days):
+        for at, own, entries, found in tables.each(count, table, people, days=days):
             counts[:, at] += own[:2]
             histories.add(row[at], own[2], entries)
             yield found

@@ -75,7 +75,7 @@ def site_scope(
     names: Iterable[str],
     people: Among | None = None,
 ) -> Iterator[SiteScope]:
-    """For the criteria of these sets, among those people or all. It needs `codesets` and `barred`."""
+    """For the criteria of these sets, among those people or all. It needs `codesets`."""
     cohorts = [name for name in names if definitions.sets[name].cohort]
     places = {name: place for place, name in enumerate(definitions.sets)}
     origins = {read for name in cohorts for read in definitions.origins(name)}

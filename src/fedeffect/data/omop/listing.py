@@ -29,7 +29,6 @@ def listed_episodes(engine: Engine, tables: Tables, cohort: Cohort) -> Iterator[
     tables.store.check(Access())
     _check(tables, definitions)
     prepare(engine, tables, ())
-    engine.put("barred", {"concept": ()})
     places = {name: place for place, name in enumerate(definitions.sets)}
     expand_codesets(engine, tables, {places[name]: each for name, each in definitions.codesets.items()})
     with site_scope(engine, tables, definitions, [_NAME]) as scope:

@@ -106,7 +106,7 @@ class _Copy:
             self.columns = tuple(column for column in self.columns if column in batch)
             self.rows += len(rows)
             if table is cdm.RELATIONSHIP:
-                rows = rows.filter(pc.is_in(rows["kind"], pa.array(cdm.MAPPINGS)))
+                rows = rows.filter(pc.is_in(rows["kind"], pa.array([*cdm.MAPPINGS, cdm.AS_VALUE])))
             yield rows
 
     def _note_marks(self, batch: dict[str, Any]) -> None:

@@ -11,7 +11,7 @@ from fedeffect.study.omop.events import Provenance
 
 FORMAT = 2
 """Of the files' layout."""
-RULES = 2
+RULES = 3
 """Of compiling. A release that could make another cohort of the same tables raises it."""
 
 ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])

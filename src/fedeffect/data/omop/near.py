@@ -55,9 +55,9 @@ def other_visits(engine: Engine, tables: Tables, design: Design, resolved: Resol
         either=[*admissions, *emergencies],
     )
     engine.run(
-        """DELETE FROM near WHERE concept IN (FROM barred)
-        OR (place, concept) IN (SELECT place, concept FROM members UNION ALL SELECT place, concept FROM
-            excluded)"""
+        """DELETE FROM near WHERE (place, concept) IN (
+            SELECT place, concept FROM members UNION ALL SELECT place, concept FROM excluded
+        )"""
     )
 
 
@@ -70,7 +70,6 @@ def answers(engine: Engine, tables: Tables, concepts: ConceptSet, found: Iterabl
     ids = sorted({*found, *concepts.results})
     engine.put("results", {"concept": ids})
     standard = dict(engine.rows(f"FROM {maps_to(tables, 'FROM results')} ORDER BY standard"))
-    barred = {each for (each,) in engine.rows("FROM results INTERSECT FROM barred")}
     engine.run("DROP TABLE results")
     names = {each: folded(name) for each, name in names_of(engine, tables, ids).items()}
     listed = {key for each in concepts.results for key in (standard.get(each, each), names.get(each) or each)}
@@ -79,7 +78,7 @@ def answers(engine: Engine, tables: Tables, concepts: ConceptSet, found: Iterabl
     for each in filter(None, ids):
         if each in concepts.results:
             told[each] = "listed"
-        elif each in concepts.ignored_results or each in barred:
+        elif each in concepts.ignored_results:
             told[each] = "ignored"
         elif listed.intersection((standard.get(each, each), names.get(each))):
             told[each] = "listed"

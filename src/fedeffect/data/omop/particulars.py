@@ -39,15 +39,14 @@ def find_labels(engine: Engine, tables: Tables, design: Design, dense: Dense) ->
 
 def _care_sites(tables: Tables) -> str:
     """That of the last visit to begin, among those that cover day 0."""
-    fields = "person", "concept", "day", "last_day", "care_site"
+    fields = "person", "day", "last_day", "care_site"
     return f"""SELECT row, max((day, -care_site))[2] * -1
-        FROM {records_of(tables, "visit", EXPOSED, fields=fields)} ANTI JOIN barred USING (concept)
-            JOIN cohort USING (person)
+        FROM {records_of(tables, "visit", EXPOSED, fields=fields)} JOIN cohort USING (person)
         WHERE day0 BETWEEN day AND greatest(day, last_day) AND care_site <> 0 GROUP BY row"""
 
 
 def _grouped(engine: Engine, tables: Tables, column: str) -> str:
-    """Each row's place among the groups. A barred concept is read as blank, as is one of no group."""
+    """Each row's place among the groups. A concept of no group is read as blank."""
     groups = columns.GROUPS[column].values()
     people = tables.read(cdm.PERSON, EXPOSED, fields=["person", column])
     lineage = tables.read(cdm.ANCESTOR, Among("ancestor", f"SELECT unnest({[*groups]})"))
@@ -59,7 +58,7 @@ def _grouped(engine: Engine, tables: Tables, column: str) -> str:
         SELECT row, min(list_position({[*groups]}, ancestor)) - 1
         FROM {people} JOIN cohort USING (person) LEFT JOIN {replaced} ON concept = {column}
             JOIN kinds ON descendant = coalesce(standard, {column})
-        WHERE descendant NOT IN (FROM barred) GROUP BY row"""
+        GROUP BY row"""
 
 
 def count_unplaced(engine: Engine, tables: Tables, design: Design) -> Iterator[Count]:

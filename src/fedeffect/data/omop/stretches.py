@@ -38,6 +38,16 @@ class Stretch(NamedTuple):
         """As `blocks.read`. A blank is 0."""
         return blocks.read(self.path, self.columns(name), *rows)
 
+    def may_hold(self, name: str, values: Whole) -> bool:
+        """Whether a column may have any of these rising values, by what its pages say of themselves."""
+        held = [page.columns[name] for page in self.pages if name in page.columns]
+        words = [each.words for each in held if each.words]
+        return any(
+            values.searchsorted(each.base) < values.searchsorted(each.base + each.most, "right")
+            for each in held
+            if not each.words
+        ) or bool(words and np.isin(blocks.read(self.path, words)[0], values).any())
+
     def values(self, name: str, kind: Any, *rows: NDArray[Any]) -> Any:
         """The same, as Arrow's."""
         if kind == pa.string():

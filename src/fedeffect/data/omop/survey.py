@@ -8,7 +8,7 @@ import numpy as np
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.ancestors import Run, ancestry_of, by_row, in_order
 from fedeffect.data.omop.arrays import Whole, is_among
-from fedeffect.data.omop.bars import unenforceable
+from fedeffect.data.omop.bars import apply_bars, unenforceable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import fault_of
 from fedeffect.data.omop.history import WINDOW_BITS, with_ancestors
@@ -80,26 +80,20 @@ def draw_sample(engine: Engine, tables: Tables, least: int = SAMPLED_PEOPLE) -> 
 
 
 def survey(engine: Engine, tables: Tables, access: Access) -> Survey:
+    apply_bars(engine, tables, access)
     sample = draw_sample(engine, tables, COUNTED_PEOPLE)
     return Survey(_inventory(engine, tables, access, sample), unenforceable(engine, tables, access))
 
 
 def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -> Inventory:
-    """A barred concept is left out, with its descendants and its ancestors, whose counts would show it."""
-    engine.put("listed", {"id": access.barred})
+    """The ancestors of a barred concept are left out, since no study could use them."""
     [people] = engine.arrays(f"{_SAMPLED.query} ORDER BY person").values()
-    concepts, patients, seen = _count_holders(tables, people, access)
+    concepts, patients = _count_holders(tables, people, access)
     engine.put("counts", {"concept": concepts[patients > 0], "patients": patients[patients > 0]})
-    engine.put("seen", {"concept": seen})
     if access.barred:
-        among = Among("descendant", "SELECT concept FROM seen UNION SELECT id FROM listed")
-        engine.run(
-            f"""CREATE TEMP TABLE lineage AS SELECT ancestor, descendant
-                FROM {tables.read(cdm.ANCESTOR, among)} WHERE descendant IN ({among.query})
-                UNION SELECT concept, concept FROM ({among.query});
-            DELETE FROM counts WHERE concept IN (SELECT ancestor FROM lineage
-                WHERE descendant IN (SELECT descendant FROM lineage WHERE ancestor IN (FROM listed)))"""
-        )
+        engine.put("barred", {"concept": tables.bars.standard})
+        lineage = tables.read(cdm.ANCESTOR, Among("descendant", "FROM barred"))
+        engine.run(f"DELETE FROM counts WHERE concept IN (SELECT ancestor FROM {lineage})")
     described = tables.read(cdm.CONCEPT, Among("concept", "SELECT concept FROM counts"))
     counted = engine.rows(
         f"""SELECT concept, coalesce(min(name), ''), coalesce(min(domain), ''),
@@ -112,12 +106,11 @@ def _inventory(engine: Engine, tables: Tables, access: Access, sample: Sample) -
     return Inventory(sample, [Counted(*row) for row in counted], is_whole)
 
 
-def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole, Whole, Whole]:
-    """Concepts, with the people who have each or a descendant. Then those that any record has."""
+def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole, Whole]:
+    """Concepts, with the people who have each or a descendant."""
     [coded] = tables.store.arrays("concepts")
     concepts, ancestry = ancestry_of(tables.store, coded != 0, coded[:0])
     read = [*filter(tables.has_rows, (cdm.EVENTS[domain] for domain in access.domains))]
-    is_seen = np.zeros(len(coded), bool)
 
     def count(own: Whole) -> Whole:
         runs, patients = [], np.zeros(len(concepts), np.int64)
@@ -127,8 +120,6 @@ def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole
             for picks in tables.picks(table, own, coded[places] != 0, needs_days=False):
                 starts = picks.owners.searchsorted(np.arange(len(picks.places) + 1, dtype=np.int32))
                 runs.append(Run(picks.places, np.diff(starts), entries.take(picks.meanings)))
-                if access.barred:
-                    is_seen[places[picks.meanings]] = True
         for piece in by_row(in_order(runs), range(len(own))):
             patients += np.bincount(
                 with_ancestors(*piece, ancestry)[1] >> WINDOW_BITS, minlength=len(patients)
@@ -138,7 +129,7 @@ def _count_holders(tables: Tables, people: Whole, access: Access) -> tuple[Whole
     records = sum(page.rows for table in read for page in tables.pages(table))
     groups = 1 + records * len(people) // (tables.store.arrays("people").size * PICKED_ROWS)
     counts = tables.engine.ahead(count, np.array_split(people, groups))
-    return concepts, sum(counts, np.zeros(len(concepts), np.int64)), coded[is_seen]
+    return concepts, sum(counts, np.zeros(len(concepts), np.int64))
 
 
 def faults(engine: Engine, tables: Tables, access: Access) -> Iterator[Fault]:

@@ -1,4 +1,7 @@
-"""A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time."""
+"""A store's tables as studies read them: in arrays, or copied to the engine, a few records at a time.
+
+Every reading goes through `Tables.each`, which gives out no barred record.
+"""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import chain, count
@@ -12,6 +15,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.omop import pages
 from fedeffect.data.omop.arrays import Places, Whole, is_among, pieces_of, ranges, run_starts
+from fedeffect.data.omop.barred import BLANKED, DECIDING, Bars
 from fedeffect.data.omop.cdm import UNREAD, CdmTable
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
@@ -77,6 +81,7 @@ class Tables:
         """While a store is loaded, one `part` of the source can be read by itself."""
         self.store = store
         self.engine = engine
+        self.bars = Bars()
         self._part = part
         self._excerpts: dict[tuple[Path, int], Excerpt] = {}
         self.focus(np.zeros(0, np.int64))
@@ -145,8 +150,12 @@ class Tables:
 
         The keys must not fall, but may repeat. Each may have its own first and last of `days`.
         """
-        codes = self.meanings(table, as_stored).code
+        codes, *held, _ = self.meanings(table, as_stored)
         wanted = np.ones(len(codes), bool) if wanted is None else wanted
+        barred = self.bars.concepts
+        deciding = [name for name in DECIDING if name in table.fields and len(barred)]
+        if len(barred):
+            wanted = wanted & ~self.bars.take_out(*held)
         firsts = np.arange(len(codes) + 1)
         by_code = np.zeros(max(len(codes), 1 << 16), bool)
         if has_several := codes[-1] < len(codes) - 1:
@@ -181,6 +190,9 @@ class Tables:
                 is_wanted = wanted[meanings]
                 picks = picks.only(np.repeat(np.arange(len(own)), counts)[is_wanted])
                 picks = picks._replace(meanings=meanings[is_wanted])
+            for name in deciding:
+                if len(picks.rows) and picks.stretch.may_hold(name, barred):
+                    picks = picks.only(~np.isin(picks.whole(name), barred))
             picks = picks if picks.stretch.pages[0].span else picks._replace(keys=None)
             return [work(picks)] if len(picks.rows) else []
 
@@ -252,6 +264,9 @@ class Tables:
                 return pa.array(getattr(meanings, name)[picks.meanings]).cast(kinds[name])
             if name == "day":
                 return pa.array(picks.days, mask=picks.days == pages.NO_DAY)
+            if name in BLANKED and len(self.bars.concepts):
+                is_barred = np.isin(picks.whole(name), self.bars.concepts)
+                return pc.if_else(is_barred, None, picks.values(name, kinds[name]))
             return picks.values(name, kinds[name])
 
         def batch(picks: Picks) -> Any:

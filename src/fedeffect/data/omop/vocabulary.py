@@ -1,7 +1,7 @@
 """Resolves a design's concept sets in a site's own vocabulary.
 
 It leaves the tables `members (place, concept)` and `excluded (place, concept)`, by each set's place in the
-design, `barred (concept)`, and `arms (concept)`, which has those that are left out of the history.
+design, and `arms (concept)`, which has those that are left out of the history.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
-from fedeffect.data.omop.bars import unenforceable
+from fedeffect.data.omop.bars import apply_bars, unenforceable
 from fedeffect.data.omop.census import DEATHS, Tally, take_census
 from fedeffect.data.omop.codesets import expand_codesets
 from fedeffect.data.omop.engine import Engine
@@ -75,12 +75,13 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     """Raises `Unusable` if the policy cannot be applied, or a set that decides the cohort cannot be used."""
     if unenforceable(engine, tables, access):
         raise Unusable(Problem(_UNENFORCEABLE, is_denied=True))
+    apply_bars(engine, tables, access)
     definitions = design.definitions
     places = {name: place for place, name in enumerate(design.concepts)}
     listing = [
         ConceptSet() if name in definitions.codesets else each for name, each in design.concepts.items()
     ]
-    _expand(engine, tables, listing, access)
+    _expand(engine, tables, listing)
     unmapped = _add_codesets(engine, tables, design, places)
     _add_derived(engine, design, places)
     engine.run(
@@ -88,15 +89,14 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         places=design.places(design.unadjusted),
     )
     sight = _look(engine, tables, design, access)
-    barred = {concept for (concept,) in engine.rows("FROM barred")}
+    barred, eras = {*tables.bars.concepts.tolist()}, _barred_eras(engine, tables, design, places)
     expanded = engine.rows(
-        """SELECT place, list(DISTINCT concept ORDER BY concept), list(domain),
-            bool_or(concept IN (FROM barred))
+        """SELECT place, list(DISTINCT concept ORDER BY concept), list(domain)
         FROM members LEFT JOIN described USING (concept) GROUP BY place"""
     )
     by_place = {place: rest for place, *rest in expanded}
     reached: dict[str, Sequence[Any]] = {
-        name: by_place.get(place, ([], [], False)) for name, place in places.items()
+        name: by_place.get(place, ([], [])) for name, place in places.items()
     }
     members, unlisted = {}, {}
     placed: dict[str, set[Domain]] = {}
@@ -104,12 +104,13 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     destinations = _destinations(engine, tables, design)
     problems: dict[str, Problem] = {}
     for name in definitions.ordered:
-        concepts, (ids, domains, is_barred) = design.concepts[name], reached[name]
+        concepts, (ids, domains) = design.concepts[name], reached[name]
+        is_barred = not barred.isdisjoint((*ids, *concepts.results, *destinations.get(name, ())))
         reads, operands = definitions.reads(name), sorted(definitions.with_operands([name]) - {name})
         stored = [read for read in reads if read.table] if concepts.cohort else []
         if name in definitions.codesets:
             needed, fault = set(), None
-            is_barred = is_barred or (access.barred and places[name] in unmapped)
+            is_barred = is_barred or bool(access.barred and places[name] in unmapped)
         elif concepts.is_derived:
             needed = {
                 domain
@@ -123,7 +124,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
             fault = fault_of_tables(sight, design, name, set()) or fault_of_stored(
                 sight, design, stored, held_in
             )
-            is_barred = is_barred or any(is_sought(read, barred, sight) for read in stored)
+            is_barred = is_barred or any(is_sought(read, barred, eras, sight) for read in stored)
         else:
             needed = needed_domains(sight, concepts, domains)
             fault = fault_of_ids(sight, concepts, ids) or fault_of_tables(sight, design, name, needed)
@@ -131,7 +132,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
             fault = fault or "it lists a local concept id, whose name here is not among the set's `names`."
         denied = f"The site's policy does not allow the concept set {name!r}."
         opened = needed.union(filter(None, (domain_of(read.table) for read in stored)))
-        if is_barred or barred.intersection((*concepts.results, *destinations.get(name, ()))):
+        if is_barred:
             problems[name] = Problem(denied, is_denied=True)
         elif closed := opened.difference(access.domains):
             problems[name] = Problem(f"{denied} It has concepts of the domain {min(closed)}.", is_denied=True)
@@ -183,6 +184,21 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         hashes,
         destinations,
     )
+
+
+def _barred_eras(engine: Engine, tables: Tables, design: Design, places: Mapping[str, int]) -> set[str]:
+    """The codesets whose drug eras may rest on barred records, as an era stands for all of its products."""
+    readers = design.definitions.readers
+    names = {name for name, reads in readers.items() for read in reads if name and read.table == "drug_era"}
+    if not (names and tables.bars.listed):
+        return set()
+    members = f"FROM members WHERE place IN ({', '.join(map(str, design.places(names)))})"
+    lineage = tables.read(cdm.ANCESTOR, Among("ancestor", f"SELECT concept {members}"))
+    own, products = engine.arrays(
+        f"SELECT place, descendant FROM ({members}) JOIN {lineage} ON ancestor = concept"
+    ).values()
+    found = {*own[np.isin(products, tables.bars.concepts)].tolist()}
+    return {name for name in names if places[name] in found}
 
 
 def _destinations(engine: Engine, tables: Tables, design: Design) -> dict[str, list[int]]:
@@ -254,6 +270,7 @@ def _local_names(engine: Engine, tables: Tables, design: Design) -> dict[str, li
 
 
 def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sight:
+    engine.put("barred", {"concept": tables.bars.standard})
     among = Among("concept", "SELECT concept FROM members UNION SELECT id FROM listed UNION FROM barred")
     engine.run(
         f"""CREATE TEMP TABLE described AS SELECT concept, lower(domain) AS domain, standard
@@ -287,10 +304,9 @@ def _look(engine: Engine, tables: Tables, design: Design, access: Access) -> Sig
     )
 
 
-def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Access) -> None:
-    """The barred concepts are resolved as a set at the place -1."""
+def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet]) -> None:
     listed = []
-    for place, concepts in enumerate([ConceptSet(include=access.barred), *sets], -1):
+    for place, concepts in enumerate(sets):
         listed += [(place, concept, False, True) for concept in concepts.include]
         listed += [(place, concept, False, False) for concept in concepts.include_only]
         listed += [(place, concept, True, True) for concept in concepts.exclude]
@@ -310,9 +326,7 @@ def _expand(engine: Engine, tables: Tables, sets: list[ConceptSet], access: Acce
             WHERE descends = 1;
         CREATE TEMP VIEW excluded AS SELECT place, concept FROM expanded WHERE is_excluded = 1;
         CREATE TEMP TABLE members AS SELECT place, concept FROM expanded WHERE concept <> 0 EXCEPT
-        FROM excluded;
-        CREATE TEMP TABLE barred AS SELECT concept FROM members WHERE place = -1;
-        DELETE FROM members WHERE place = -1"""
+        FROM excluded"""
     )
 
 

@@ -1,4 +1,4 @@
-"""The chains of criteria that `atlas` makes. A study may hold no other as a translation.
+"""The steps that `atlas` makes, in its order. A translation may stop short of the last, but have no others.
 
 Every node reads `translated` from the study's own text, so an analyst can write one by hand. Other chains,
 such as a step that is repeated, have no bound on their work.
@@ -11,18 +11,15 @@ from fedeffect.study.omop.criteria.nested import AnyOf, Chain, Exit, Group, Rela
 from fedeffect.study.omop.criteria.sources import Records
 from fedeffect.study.omop.criteria.steps import Clip, Ends, Limit, Merge, Observed
 
-_LETTERS: dict[type, str] = {
-    **dict.fromkeys((Compare, Listed, Related, Group), "f"),
-    **{Records: "r", AnyOf: "a", Limit: "l", Observed: "o", Ends: "e", Exit: "x", Merge: "m", Clip: "c"},
-}
+_LETTERS: dict[type, str] = {Records: "r", AnyOf: "a", Limit: "l", Observed: "o", Ends: "e", Exit: "x"}
+_LETTERS |= {Merge: "m", Clip: "c"} | dict.fromkeys((Compare, Listed, Related, Group), "f")
 _EVENTS = "rl?f{0,20}(?:of)?"
 _ANY_EVENTS = f"(?:a|{_EVENTS})"
-_DEFINITION = f"{_ANY_EVENTS}o(?:l?f?f?|flf?|ffl)exm?c?"
+_DEFINITION = f"{_ANY_EVENTS}(?:o(?:l?f?f?|flf?|ffl)(?:e(?:xm?c?)?)?)?"
 _ERAS = "aeme"
 
 
 def is_translation(criteria: Chain) -> bool:
-    """Whether some ATLAS definition gives a chain of this shape."""
     return _has_shape(criteria, _DEFINITION)
 
 
@@ -41,6 +38,4 @@ def _is_sound(step: Step) -> bool:
             return _has_shape(step.filters, "f*")
         case Exit():
             return _has_shape(step.eras, f"(?:{_ERAS})?") and _has_shape(step.events, f"{_ANY_EVENTS}?")
-        case Listed():
-            return step.field == "type" or not step.is_excluded
     return True

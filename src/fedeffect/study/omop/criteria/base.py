@@ -46,9 +46,9 @@ class Read(Lookback, frozen=True, kw_only=True):
     """The only table that is read, with its records as they are stored. None for a set's episodes."""
     is_by_source: bool = False
     fields: frozenset[str] = frozenset()
-    """The `COLUMNS` by which records are chosen."""
+    """The `COLUMNS` by which records are chosen, or their patient's `sex`."""
     ids: tuple[int, ...] = ()
-    """The concepts that are sought in that field."""
+    """The concepts that are sought in that field, or ruled out."""
 
 
 Reads = Callable[[str], Sequence[Read]]

@@ -155,5 +155,4 @@ class Listed(Filter, frozen=True):
         return f"with {which} {' or '.join(map(name, self.ids))}"
 
     def reads(self, named: Reads) -> Iterator[Read]:
-        if self.field != "sex":
-            yield Read(fields=frozenset([self.field]), ids=() if self.is_excluded else self.ids)
+        yield Read(fields=frozenset([self.field]), ids=self.ids)
