@@ -332,7 +332,8 @@ def weigh(
 
 def set_patients(engine: Engine, design: Design) -> dict[str, int]:
     """The cohort's patients with a record of each set, up to the end of their follow-up."""
-    found = dict(engine.rows("SELECT place, count(DISTINCT person) FROM cohort_matches GROUP BY place"))
+    query = "SELECT place, count(DISTINCT person) FROM cohort_matches WHERE NOT is_transfer GROUP BY place"
+    found = dict(engine.rows(query))
     return {name: found.get(place, 0) for place, name in enumerate(design.concepts)}
 
 

@@ -21,6 +21,7 @@ from fedeffect.data.omop.people import count_people
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.timeline import look_over
+from fedeffect.data.omop.transfers import follow_matches
 from fedeffect.data.sources.source import Source
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.study.omop import columns
@@ -47,9 +48,12 @@ def compile_cohort(
         tables.store.check(access)
         resolved = vocabulary.resolve(engine, tables, design, access)
         find_matches(engine, tables, design, resolved)
-        keys, dense, has_outage, (gaps, unseen) = find_patients(engine, tables, design, resolved, access)
+        keys, dense, has_outage, (gaps, unseen), kinds = find_patients(
+            engine, tables, design, resolved, access
+        )
         find_other_matches(engine, tables, design, resolved, EXPOSED)
         judged = find_atlas_cohorts(engine, tables, design, resolved)
+        follow_matches(engine, design, resolved, kinds)
         counts = [
             *judged.counts,
             *look_over(engine, tables, design, resolved),

@@ -36,6 +36,8 @@ def note_outages(
     main, *others = design.outcomes
     follows_arms = design.entry or (design.new_users and design.new_users.on_treatment)
     after = _tables_of(design, resolved, [main, *design.censoring, *(design.arms if follows_arms else ())])
+    if design.from_discharge:
+        after.add(cdm.EVENTS["visit"].name)
     idle = {*others, *(design.index.excluded_covariates or ())} - {main, *design.arms}
     before = _tables_of(design, resolved, {*design.named} - idle) - {cdm.DEATH.name}
     history = {cdm.EVENTS[domain].name: domain for domain in access.domains}

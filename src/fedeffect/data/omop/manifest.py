@@ -17,6 +17,11 @@ RULES = 3
 ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])
 PRIOR = -1
 """An outcome's value for a patient who had it before being at risk. For others it is the event's day."""
+AT_DISCHARGE = 0.5
+"""From discharge, the time of a death in hospital, and of censoring as a patient leaves alive.
+
+At one time deaths count first. So they follow any censoring in hospital, and both precede day 1's events.
+"""
 
 
 class Allowance(Struct, frozen=True):

@@ -13,36 +13,20 @@ from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from fedeffect.data.omop import cdm, near, stays
+from fedeffect.data.omop import cdm, near
+from fedeffect.data.omop.ends import HAS_END, LAST_DAYS, check_ends, doubtful_ends
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.episodes import EPISODE, SiteScope, site_scope
-from fedeffect.data.omop.fields import fault_of
-from fedeffect.data.omop.manifest import Problem, Unusable
 from fedeffect.data.omop.standard import records_of, unplaced_among, with_retired
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop.criteria.base import query_of
 from fedeffect.study.omop.criteria.filters import PRIMARY, SECONDARY
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.domains import DOMAINS, Domain
+from fedeffect.study.omop.domains import DOMAINS
 from fedeffect.study.omop.reasons import REASONS
 
 _READ = ("person", "concept", "day", "value", "unit", "result", "status", "type")
-_HAS_SUPPLY = "supply > 0 AND supply < 1e9"
-_LAST_DAYS: dict[Domain, str] = {
-    "drug": f"""CASE WHEN (last_day >= day AND NOT is_never(last_day)) OR last_day = {cdm.UNREAD}
-        THEN last_day
-        WHEN {_HAS_SUPPLY} THEN day + ceil(supply)::BIGINT - 1
-        ELSE greatest(day, last_day) END""",
-    "visit": "greatest(day, last_day)",
-}
-_NINES = "(999, 9999, 99999)"  # days, which stand for an unknown supply
-_HAS_END: dict[Domain, str] = {
-    "drug": f"""coalesce(last_day >= day OR {_HAS_SUPPLY}, false)
-        AND {_LAST_DAYS["drug"]} - day + 1 NOT IN {_NINES}""",
-    "visit": "coalesce(last_day >= day, false)",
-}
-_STAY_DAYS = 14  # that a stay may have lasted if its end is not known; a judgement
 _PRIMARY_STATUSES, _SECONDARY_STATUSES = "BETWEEN 32901 AND 32904", "BETWEEN 32907 AND 32910"
 _PRIMARY_TYPES = (
     "38000183, 38000184, 38000199, 38000200, 38000215, 38000230, 44786627, 44786628, 45756835, 45756843"
@@ -52,7 +36,6 @@ _POSITION = f"""CASE WHEN status {_PRIMARY_STATUSES} OR type IN ({_PRIMARY_TYPES
     WHEN status {_SECONDARY_STATUSES} OR type BETWEEN 38000185 AND 38000244 OR type = 44786629
     THEN {SECONDARY} END"""
 DESTINATION = f"coalesce({', '.join(cdm.DESTINATIONS)})"
-_DRUG, _VISIT = DOMAINS.index("drug"), DOMAINS.index("visit")
 
 
 def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resolved) -> None:
@@ -88,12 +71,8 @@ def find_other_matches(
 def early_sets(design: Design, resolved: Resolved) -> set[str]:
     """Those that are sought in the whole database."""
     names = {name for name in (*design.qualified, *design.lasting) if not design.concepts[name].cohort}
-    names.update(design.arms, design.censoring, stays.stay_sets(design, resolved))
+    names.update(design.arms, design.censoring)
     return design.with_settings(names - resolved.problems.keys())
-
-
-def _lasting(design: Design, resolved: Resolved) -> set[str]:
-    return design.lasting | design.definitions.with_origins(stays.stay_sets(design, resolved))
 
 
 def in_sets(design: Design, names: Iterable[str]) -> str:
@@ -125,21 +104,21 @@ def _add(
         CREATE TEMP TABLE found AS
             SELECT *, 0::BIGINT AS result, true AS has_end, NULL::VARCHAR AS missed FROM matches LIMIT 0"""
     )
-    lasting = _lasting(design, resolved)
+    lasting = design.lasting
     is_ranked = any(each.position for each in design.concepts.values())
     discharges = {
         in_sets(design, [name]): ids for name, ids in resolved.destinations.items() if name in names
     }
     for domain in resolved.domains_of(names):
         table = cdm.EVENTS[domain]
-        lasts = domain in _LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
+        lasts = domain in LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
         read = [*_READ, *("last_day", "supply") * (lasts or domain == "visit")]
         read += cdm.DESTINATIONS * bool(discharges)
         rows = records_of(tables, domain, Among("concept", "SELECT concept FROM sought"), people, fields=read)
         rows = f"(FROM {rows} JOIN sought USING (concept))"
         if discharges and domain == "visit":
             rows = _as_discharges(tables, rows, discharges)
-        last_day, has_end = (_LAST_DAYS[domain], _HAS_END[domain]) if lasts else ("day", "true")
+        last_day, has_end = (LAST_DAYS[domain], HAS_END[domain]) if lasts else ("day", "true")
         result = "coalesce(result, 0)" if "result" in table.fields else "NULL"
         position = _POSITION if domain == "condition" and is_ranked else "NULL"
         is_near = f"reason <> 'unmapped visits' OR {near.IS_LONG}" if domain == "visit" else "false"
@@ -150,8 +129,8 @@ def _add(
             FROM {rows} WHERE (reason IS NULL OR {is_near}) AND person NOTNULL""",
             domain=DOMAINS.index(domain),
         )
-        if lasts and tables.has_unread_ends(table):
-            raise Unusable(Problem(f"The site's column {fault_of(table, 'last_day')}"))
+        if lasts:
+            check_ends(tables, table)
     for name in sorted(name for name in names if design.concepts[name].results):
         _judge_results(engine, tables, design, name)
     if outcomes := design.definitions.with_origins(design.outcomes).intersection(names).difference(lasting):
@@ -165,7 +144,7 @@ def _add(
         FROM found WHERE (missed IS NULL AND day IS NULL) OR (missed <> 'ignored' AND day IS NOT NULL);
         DELETE FROM found WHERE missed IS NOT NULL OR day IS NULL"""
     )
-    _doubt_ends(engine, design)
+    engine.run(f"INSERT INTO doubts {doubtful_ends(f'FROM found WHERE {in_sets(design, lasting)}')}")
     engine.run("DROP TABLE found; DROP TABLE sought")
 
 
@@ -212,29 +191,6 @@ def _miss_posthumous(engine: Engine, tables: Tables, is_outcome: str) -> None:
             WHERE {is_outcome} AND missed IS NULL AND day::BIGINT - death BETWEEN 1 AND {2 * days}
             QUALIFY avg(is_soon::INT) OVER (PARTITION BY place) > 2 / 3
         ) WHERE found.rowid = id AND is_soon"""
-    )
-
-
-def _doubt_ends(engine: Engine, design: Design) -> None:
-    """A record with no end is read as lasting one day, which is in doubt unless most of its like do."""
-    is_lasting = f"{in_sets(design, design.lasting)} AND domain IN ({_DRUG}, {_VISIT})"
-    may_last = f"(domain = {_DRUG} OR concept IN ({near.INPATIENT}, {near.EMERGENCY_AND_INPATIENT}))"
-    engine.run(
-        f"""INSERT INTO doubts SELECT place, person, day, day + {_STAY_DAYS}::BIGINT, reason, false, NULL
-        FROM (
-            SELECT place, person, day, CASE
-                WHEN is_never(last_day) AND domain = {_VISIT} AND day < max(day) OVER own
-                    THEN 'unclosed visits'
-                WHEN is_never(last_day) THEN 'unended records'
-                WHEN NOT has_end AND coalesce(longer, 1) > 0.1 THEN 'blank ends'
-                WHEN last_day = day AND {may_last} AND longer <= 0.1 THEN 'one-day records'
-            END AS reason
-            FROM found JOIN (
-                SELECT place, avg((last_day > day)::INT) FILTER (has_end) AS longer FROM found
-                WHERE {is_lasting} GROUP BY place
-            ) USING (place)
-            WHERE {is_lasting} WINDOW own AS (PARTITION BY place, person)
-        ) WHERE reason IS NOT NULL"""
     )
 
 

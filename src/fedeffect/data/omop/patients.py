@@ -17,12 +17,12 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.interruptions import Interruptions, note_outages
-from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.manifest import AT_DISCHARGE, Access
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Witnesses
 from fedeffect.data.omop.periods import observe
 from fedeffect.data.omop.standard import describe_people
-from fedeffect.data.omop.stays import find_discharges, follow_matches
+from fedeffect.data.omop.stays import Kinds, find_discharges, find_stays, keep_entries_in_stays
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact.random import Keys, mix
@@ -48,6 +48,7 @@ class Patients(NamedTuple):
     dense: Dense
     has_outage: bool
     interruptions: Interruptions
+    kinds: Kinds | None  # of the visits that make an entry study's stays
 
 
 def find_patients(
@@ -56,11 +57,12 @@ def find_patients(
     _find_exposed(engine, tables, design)
     observe(engine, tables, EXPOSED, [cdm.DEATH, *(cdm.EVENTS[domain] for domain in access.domains)])
     engine.put("outages", {"paused": (), "resumed": (), "hides_past": (), "ends_follow_up": ()})
-    keys, found = _placed(engine, design, resolved)
+    kinds = find_stays(engine, tables, design, resolved, access, EXPOSED)
+    keys, found = _placed(engine, design, kinds)
     left = note_outages(engine, tables, design, resolved, access, _witnesses(design, found))
     [(has_outage,)] = engine.rows("SELECT count(*) > 0 FROM outages")
     if has_outage:
-        keys, found = _placed(engine, design, resolved)
+        keys, found = _placed(engine, design, kinds)
     first, last = _study_period(design)
     found[columns.IN_PERIOD] = (first <= found["day0"]) & (found["day0"] <= last)
     if design.index.study_period:
@@ -71,9 +73,8 @@ def find_patients(
     )
     kept = {name: found.pop(name)[rows] for name in ("person", "day0", "observed_from", "origin", "at_risk")}
     engine.put("cohort", {"row": rows, **kept})
-    follow_matches(engine, design, resolved)
     dense = {name: values.astype(np.float32) for name, values in found.items()}
-    return Patients(keys, dense, has_outage, left)
+    return Patients(keys, dense, has_outage, left, kinds)
 
 
 def _study_period(design: Design) -> tuple[int, int]:
@@ -81,20 +82,22 @@ def _study_period(design: Design) -> tuple[int, int]:
     return (first - EPOCH).days, (last - EPOCH).days
 
 
-def _placed(engine: Engine, design: Design, resolved: Resolved) -> tuple[Keys, _Found]:
+def _placed(engine: Engine, design: Design, kinds: Kinds | None) -> tuple[Keys, _Found]:
     """Every record of the two sets that decide the arms is among the `exposures`."""
     engine.run(
         f"""DROP TABLE IF EXISTS starts; CREATE TEMP TABLE exposures AS
         SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day
         FROM matches WHERE {in_sets(design, design.arms)}"""
     )
+    if design.from_discharge:
+        keep_entries_in_stays(engine)
     if design.index.washout_days is not UNSET and not design.takes_all_episodes:
         _skip_to_eligible_start(engine, design)
     if design.entry:
         _start_at_entry(engine, design)
     else:
         _start_new_users(engine, design)
-    find_discharges(engine, design, resolved)
+    find_discharges(engine, design, kinds)
     _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
     found = _followed(engine, design)
     engine.run("DROP TABLE exposures; DROP TABLE ends")
@@ -228,19 +231,22 @@ def _followed(engine: Engine, design: Design) -> _Found:
             year AS {columns.INDEX_YEAR},
             CASE WHEN {IS_AGE} THEN age::FLOAT END AS {columns.AGE},
             coalesce(list_position($sexes, sex) - 1, -1) AS {columns.SEX},
-            CASE WHEN $is_from_discharge THEN least(coalesce(discharged, day0), death) - day0 ELSE 0
+            CASE WHEN $is_from_discharge THEN least(discharged, death) - day0 ELSE 0
             END AS origin,
             origin > $landmark OR {columns.STAYED not in design.rules} AS {columns.STAYED},
             CASE WHEN {columns.OBSERVED}
                 THEN least(day0 + origin + $horizon, last_day, death, stopped, censored) - day0 ELSE 0
             END AS at_risk,
             {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + at_risk AS {columns.DIED},
-            greatest(at_risk - origin, ({columns.DIED} AND $deaths_count)::INT) AS {columns.DAYS_AT_RISK}
+            CASE WHEN $is_from_discharge AND at_risk = origin AND {columns.OBSERVED}
+                THEN {AT_DISCHARGE}::FLOAT
+                ELSE greatest(at_risk - origin, ({columns.DIED} AND $has_grace)::INT)
+            END AS {columns.DAYS_AT_RISK}
         FROM aged LEFT JOIN (SELECT person, day AS death FROM deaths) USING (person)
             LEFT JOIN spans USING (person, day0) LEFT JOIN ends USING (person)
             LEFT JOIN censorings USING (person, day0) LEFT JOIN discharges USING (person, day0)""",
         is_from_discharge=design.from_discharge,
-        deaths_count=design.from_discharge or bool(design.grace),
+        has_grace=bool(design.grace),
         landmark=design.landmark,
         sexes=list(cdm.SEX_CONCEPTS),
         prior=design.index.prior_observation_days,

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.manifest import ENTRY, PRIOR
+from fedeffect.data.omop.manifest import AT_DISCHARGE, ENTRY, PRIOR
 from fedeffect.data.omop.matches import in_sets, value_and_unit
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
@@ -24,7 +24,8 @@ _BATCH_ROWS = 1 << 18
 _TAKES = ("any", "count", "latest", "days")
 _LATEST = "max((day, value))[2]"
 """Of several values on the last day, the largest, so that the order of rows never matters."""
-NAMED = "SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin FROM cohort_matches"
+NAMED = """SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin, is_transfer
+    FROM cohort_matches"""
 
 _Struck = tuple[int, Domain | None]
 
@@ -45,11 +46,12 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
         "SELECT DISTINCT place AS id, 0 AS unit, row, 1 AS value FROM named WHERE day < 0",
         lambda place, _: design.flag(names[place]),
     )
+    soonest = AT_DISCHARGE if design.from_discharge else 1
     engine.put("outcomes", {"place": [names.index(name) for name in design.outcomes]})
     yield from _entries(
         engine,
         f"""SELECT place AS id, 0 AS unit, row,
-            min(CASE WHEN is_prior THEN {PRIOR} ELSE greatest(day - origin, 1) END) AS value
+            min(CASE WHEN is_prior THEN {PRIOR} ELSE greatest(day - origin, {soonest}) END)::FLOAT AS value
         FROM ({outcome_records(design, "named")}) JOIN outcomes USING (place) GROUP BY place, row""",
         lambda place, _: names[place],
     )
@@ -80,7 +82,7 @@ def outcome_records(design: Design, named: str) -> str:
                 AND NOT list_contains({design.places(design.discharges)}::BIGINT[], own.place)
                 AND (own.concept = entry.concept OR own.domain = {DOMAINS.index("visit")})"""
     return f"""SELECT *, day <= {eve:d} AS is_prior FROM {named}
-        WHERE ({counts} AND (is_prior OR day > origin OR {not design.from_discharge}))
+        WHERE ({counts} AND NOT is_transfer AND (is_prior OR day > origin OR {not design.from_discharge}))
             OR domain IS NULL"""  # which is a death
 
 
@@ -128,6 +130,7 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
             "first_day": [each.days[0] for each in lookbacks],
             "last_day": [each.days[1] for each in lookbacks],
             "take": [_TAKES.index(each.take) for each in lookbacks],
+            "is_measure": [name in (design.measures or ()) for name in design.lookbacks],
         },
     )
     engine.run("CREATE TEMP TABLE factors (id BIGINT, unit BIGINT, factor DOUBLE)")
@@ -144,6 +147,7 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
                 try_cast(value * coalesce(factor, 1) AS FLOAT) AS value
             FROM named JOIN lookbacks USING (place) LEFT JOIN factors USING (id, unit)
             WHERE day BETWEEN first_day AND last_day AND (take < 2 OR (take = 2 AND factor IS NOT NULL))
+                AND NOT (is_transfer AND is_measure = 1)
         ) WHERE take < 2 OR value IS NOT NULL GROUP BY id, take, row""",
         lambda at, _: names[at],
     )

@@ -117,6 +117,11 @@ class Definitions:
         """How long after an episode's start it may still be unknown whether there is one."""
         return max(read.days[1] for read in self.reads(name) if read.role != "exit")
 
+    def longest_gap(self, names: Iterable[str]) -> int | None:
+        """The most days across which any of these sets joins its records, or None if none says."""
+        gaps = [self.sets[name].gap_days for name in names]
+        return max((gap for gap in gaps if gap is not None), default=None)
+
     def reads_deaths(self, name: str) -> bool:
         return any(read.table == "death" and read.role != "exit" for read in self.reads(name))
 

@@ -113,7 +113,7 @@ class Design(Struct, frozen=True, dict=True):
     @property
     def timed(self) -> tuple[str, ...]:
         """Those of them whose records' ends decide a patient's time at risk."""
-        if self.from_discharge or any(each.next for each in self.concepts.values()):
+        if self.from_discharge or self.nexts:
             return self.arms[:1]
         return self.arms if self.new_users and self.new_users.on_treatment else ()
 
@@ -139,6 +139,11 @@ class Design(Struct, frozen=True, dict=True):
     @property
     def censoring(self) -> tuple[str, ...]:
         return self.index.censor_at or ()
+
+    @property
+    def nexts(self) -> list[str]:
+        """The concept sets that are the entry event's next episode."""
+        return [name for name, each in self.concepts.items() if each.next]
 
     @property
     def qualified(self) -> list[str]:
