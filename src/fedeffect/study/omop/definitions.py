@@ -10,6 +10,7 @@ from fedeffect.study.errors import StudyError
 from fedeffect.study.omop.criteria.base import Read, checked_size, reads_of
 from fedeffect.study.omop.criteria.sources import codeset_name
 from fedeffect.study.omop.sets import Codeset, Cohort, Concepts, ConceptSet
+from fedeffect.study.omop.shapes import is_translation
 from fedeffect.study.spelling import unknown
 from fedeffect.support.caching import cached_property
 
@@ -164,6 +165,11 @@ class Definitions:
                 )
 
     def _check_cohort(self, name: str, cohort: Cohort) -> None:
+        if not is_translation(cohort.criteria):
+            raise StudyError(
+                f"In {name!r}, `translated` is no translation, since no definition has these steps. Give the "
+                "export itself, as the key `atlas`."
+            )
         own = {codeset_name(key): codeset for key, codeset in cohort.codesets.items()}
         reads = reads_of(cohort.criteria, lambda other: [Read(concepts=other)])
         if not all(read.table and read.concepts in ("", *own) for read in reads):

@@ -15,7 +15,6 @@ from fedeffect.study.omop.criteria.nested import COVERING, AnyOf, Chain, Related
 from fedeffect.study.omop.criteria.sources import Deaths, Of
 from fedeffect.study.omop.criteria.steps import Merge, Stockpile
 from fedeffect.study.omop.sections import ConceptIds, Days, Factor, Lookback, Section, UnitId, Window
-from fedeffect.study.omop.shapes import is_translation
 from fedeffect.study.spelling import unknown
 
 
@@ -65,12 +64,9 @@ class Cohort(Section, frozen=True, kw_only=True):
 @lru_cache(256)
 def _decoded(text: str) -> Cohort:
     try:
-        if is_translation((cohort := msgspec.json.decode(text, type=Cohort)).criteria):
-            return cohort
-        fault = "no definition has these steps. Give the export itself, as the key `atlas`"
+        return msgspec.json.decode(text, type=Cohort)
     except (ValueError, RecursionError) as error:
-        fault = str(error)
-    raise StudyError(f"A set's `translated` is no translation of an ATLAS definition: {fault}.")
+        raise StudyError(f"A set's `translated` is no translation of an ATLAS definition: {error}.") from None
 
 
 class Without(Section, frozen=True, kw_only=True, omit_defaults=True):
