@@ -12,7 +12,7 @@ from fedeffect.study.conditions import Condition, Test
 from fedeffect.study.derived import Formulas, behind, check_written_out, gather, sources, written_out
 from fedeffect.study.formulas import ColumnReference, names, nodes
 from fedeffect.study.grammar import parse_condition
-from fedeffect.study.model import Question
+from fedeffect.study.model import FollowUp, Question
 
 T = TypeVar("T")
 Q = TypeVar("Q", bound=Question)
@@ -128,10 +128,20 @@ def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], st
     if plan := question.follow_up:
         if plan.competing:  # a result gives its events and its risk
             yield "outcome", parse_condition(plan.competing).columns(), "follow_up.competing"
-        if plan.landmark:
-            yield "cohort", [plan.time], "follow_up.landmark"
+        if plan.landmark is not None:
+            yield "cohort", _ending_follow_up(question, plan), "follow_up.landmark"
         if plan.treatment_time:
             yield "treatment", [plan.treatment_time], "follow_up.treatment_time"
+
+
+def _ending_follow_up(question: Question, plan: FollowUp) -> Iterator[str]:
+    """The columns that decide when the main outcome's follow-up ends, and so who reaches a landmark."""
+    yield plan.time
+    yield from plan.on_treatment.columns if plan.on_treatment else ()
+    if plan.competing and plan.competing_time:  # which counts only for those who lack the outcome
+        yield plan.competing_time
+        for event in (plan.competing, question.outcome):
+            yield from parse_condition(event).columns()
 
 
 @_remembered

@@ -36,6 +36,23 @@ def test_a_column_needs_every_role_in_which_it_can_act(changes, needed):
         assert f"{column!r} in the role {role!r}" in allowing({*needed} - {role}).denial(study)
 
 
+@pytest.mark.parametrize("landmark", [0, 2])
+@pytest.mark.parametrize("column", ["days", "stopped", "switched", "left_on", "left", "died"])
+def test_whatever_can_end_follow_up_by_a_landmark_chooses_the_cohort(landmark, column):
+    endings = {
+        "on_treatment": {"stop": "stopped", "switch": "cut"},
+        "competing": "left",
+        "competing_time": "left_on",
+    }
+    follow_up = TIMED | endings | {"landmark": landmark, "treatment_time": "given"}
+    study = parse_study(STUDY | {"follow_up": follow_up, "derived": {"cut": "9 * coalesce(switched, 0)"}})
+    choosing = {"days", "stopped", "switched", "left_on", "left", "died"}
+    rules = replace(RULES, treatment=("drug", "given"), outcome=("died", "left"))
+    assert Policy(columns=replace(rules, cohort=(*choosing,))).denial(study) is None
+    denial = Policy(columns=replace(rules, cohort=(*choosing - {column},))).denial(study)
+    assert f"{column!r} in the role 'cohort'" in denial
+
+
 @pytest.mark.parametrize("column", ["sex", "hiv", "*"])
 def test_a_denied_column_closes_the_gate_of_an_omop_site(tmp_path, column):
     policy = Policy(columns=ColumnRules(never=(column,)), omop=OmopRules(("drug", "condition")))
