@@ -37,6 +37,7 @@ from fedeffect.wire.endpoint import IDLE_S, LAST_LOOK_S, Endpoint, Failed, Reade
 from fedeffect.wire.homing import keep_quickest
 from fedeffect.wire.mark import SAVE_EVERY_S, KeptMark
 from fedeffect.wire.proxy import Proxy
+from fedeffect.wire.recall import RecallingConnector
 from fedeffect.wire.routes import NETWORK, POLL, REFUSE, RENEW, SUMMARY, Route
 from fedeffect.wire.stream import STREAMED_BYTES
 
@@ -114,7 +115,8 @@ class Dialler:
 
     async def __aenter__(self) -> Self:
         overlook_dropped_connections()
-        connector = aiohttp.TCPConnector(limit=0, keepalive_timeout=IDLE_S)
+        kind = RecallingConnector if self._is_site else aiohttp.TCPConnector
+        connector = kind(limit=0, keepalive_timeout=IDLE_S)
         self._session = client_session(connector)
         if self._mark.text:
             self._session.headers[MARK_HEADER] = self._mark.text

@@ -25,6 +25,7 @@ from aiohttp.abc import AbstractStreamWriter
 
 from fedeffect.support.http import Redirected
 from fedeffect.wire.api import BEAT_HEADER, MARK_HEADER, NARROW_HEADER, REVISION_HEADER, SLOW_HEADER, Problem
+from fedeffect.wire.recall import drop, noting_connections
 from fedeffect.wire.routes import PING, POLL, STREAM, Route
 from fedeffect.wire.stream import SiteEnd, pulse_s
 
@@ -124,7 +125,7 @@ class Endpoint:
         options |= {"timeout": aiohttp.ClientTimeout(connect=self._connect_s, sock_read=silent_s), **self.way}
         if size > PIECE_BYTES:
             options["data"] = _Upload(options["data"], silent_s)
-        with self._calling(size):
+        with self._calling(size), noting_connections():
             async with self._session.request(method, self.url + path, **options) as response:
                 self._heed(response.status, response.headers, began)
                 if response.status >= 400:
@@ -167,11 +168,12 @@ class Endpoint:
                 way = dict(self.way)
                 try:
                     async with asyncio.timeout(self._connect_s):
-                        socket = await self._session.ws_connect(self.url + STREAM.path, **way)
+                        with noting_connections() as used:
+                            socket = await self._session.ws_connect(self.url + STREAM.path, **way)
                 except TimeoutError as error:
                     raise aiohttp.ConnectionTimeoutError from error
                 self._stream, self._stream_shows = SiteEnd(socket, SILENT_S), way["ssl"]
-                self._closers.add(closer := asyncio.create_task(_close_after(self._stream, socket)))
+                self._closers.add(closer := asyncio.create_task(_close_after(self._stream, socket, used)))
                 closer.add_done_callback(self._closers.discard)
             return self._stream
 
@@ -297,11 +299,14 @@ class Endpoint:
         self._silent.set()
 
 
-async def _close_after(stream: SiteEnd, socket: aiohttp.ClientWebSocketResponse) -> None:
+async def _close_after(
+    stream: SiteEnd, socket: aiohttp.ClientWebSocketResponse, used: list[asyncio.Transport]
+) -> None:
     try:
         await asyncio.wait([stream.reading])
     finally:
         stream.reading.cancel()
+        drop(used)
         with suppress(TimeoutError):
             async with asyncio.timeout(0):  # a home that has gone would never answer the close frame
                 await socket.close()
