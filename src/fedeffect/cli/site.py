@@ -5,7 +5,6 @@ import os
 import sys
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import click
 import msgspec
@@ -13,6 +12,7 @@ import tomli_w
 
 from fedeffect.cli import options
 from fedeffect.cli.exits import BAD_INPUT, FAILED, Failure
+from fedeffect.cli.held import print_held
 from fedeffect.cli.terminal import note, show, table, text
 from fedeffect.console.wording import count, plural
 from fedeffect.site import operator, serve, without_pandas
@@ -152,42 +152,19 @@ def _size(entry: operator.LogEntry) -> str:
 @options.as_json
 def held(home: Path, as_json: bool) -> None:
     """List the studies that wait for this hospital's approval, and what each asks."""
-    studies = operator.held_studies(home)
     if as_json:
-        return options.print_json(studies)
-    series = operator.held_series(home)
-    for each in series:
-        heading = f"{each.series}  (from {each.analyst}): {each.studies} studies. {len(each.held)} wait now"
-        if each.over_budget:
-            heading += "\nWith this analyst's other recent studies, they could single out a patient."
-        first = next((study.question for study in studies if study.study in each.held), None)
-        words = ["One of them asks:", *operator.in_words(home, first)] if first and first.is_omop else []
-        show(text(heading, "bold"), *words, tomli_w.dumps(_without_nulls(each.file)))
-    for study in (study for study in studies if not any(study.study in each.held for each in series)):
-        plain = _without_nulls(msgspec.to_builtins(study.question))
-        asked = {key: value for key, value in plain.items() if value not in ([], {})}
-        if not study.question.seed:
-            del asked["seed"]
-        heading = f"{study.study}  {study.title}  (from {study.analyst}, held since {study.since})"
-        if study.over_budget:
-            heading += "\nWith this analyst's other recent studies, it could single out a patient."
-        words = operator.in_words(home, study.question) if study.question.is_omop else []
-        show(text(heading, "bold"), *words, tomli_w.dumps(asked))
+        studies, _ = operator.waiting(home)
+        options.print_json(studies)
+        return operator.note_shown(home, studies)
+    is_any_held = print_held(home)
     if unsealed := operator.waiting_to_seal(home):
         note(
             f"This site has too few patients to answer {', '.join(unsealed)} without sealing its sums, and "
             "may not seal to the present coordinators. See `fedeffect site coordinators`."
         )
-    if studies:
+    if is_any_held:
         return note("Answer with `fedeffect site approve ID` or `reject ID`.")
     return note("No study is waiting for approval.")
-
-
-def _without_nulls(value: Any) -> Any:
-    """TOML has none."""
-    if isinstance(value, dict):
-        return {key: _without_nulls(each) for key, each in value.items() if each is not None}
-    return [*map(_without_nulls, value)] if isinstance(value, list | tuple) else value
 
 
 @site.command()

@@ -96,11 +96,11 @@ def _whisker(line: Line, axis: Axis) -> Text:
     return text("".join(drawn.get(at, " ") for at in range(_PLOT_WIDTH)))
 
 
-def show(*parts: RenderableType) -> None:
+def show(*parts: RenderableType, style: str = "") -> None:
     out = console()
     for part in parts:
         if isinstance(part, str):
-            out.print(text(part), soft_wrap=True)
+            out.print(text(part, style), soft_wrap=True)
         else:
             out.print(part)
 

@@ -5,7 +5,7 @@ import os
 import re
 import sqlite3
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -56,6 +56,7 @@ __all__ = [
     "held_studies",
     "in_words",
     "is_unheard_of",
+    "note_shown",
     "policy_in_force",
     "refresh",
     "reject",
@@ -65,6 +66,7 @@ __all__ = [
     "resume",
     "stands_by",
     "tell_policy",
+    "waiting",
     "waiting_to_seal",
     "withdraw",
 ]
@@ -130,13 +132,27 @@ def released_bytes(home: Path, sha256: str) -> bytes:
     return body
 
 
+def waiting(home: Path) -> tuple[list[HeldStudy], list[HeldSeries]]:
+    """What is held. A series can be approved or rejected as a whole, by its id."""
+    with _approvals(home) as approvals:
+        return approvals.listed(), approvals.series.listed()
+
+
+def note_shown(home: Path, studies: Iterable[HeldStudy], series: Iterable[HeldSeries] = ()) -> None:
+    """The hospital has now been shown these, and can approve them as they were shown."""
+    with _approvals(home) as approvals:
+        approvals.note_shown(studies)
+        approvals.series.note_shown(series)
+
+
 def held_studies(home: Path) -> list[HeldStudy]:
+    """For a program that decides for the hospital. They count as shown."""
     with _approvals(home) as approvals:
         return approvals.held()
 
 
 def held_series(home: Path) -> list[HeldSeries]:
-    """The series of held studies, each of which can be approved or rejected as a whole, by its id."""
+    """The same, for series."""
     with _approvals(home) as approvals:
         return approvals.series.held()
 
@@ -149,11 +165,11 @@ def waiting_to_seal(home: Path) -> list[str]:
     return []
 
 
-def in_words(home: Path, question: Question) -> list[str]:
-    """Sentences that say what a study of OMOP tables asks, with its concepts' names."""
+def in_words(home: Path, questions: Sequence[Question]) -> list[list[str]]:
+    """Sentences that say what each study of OMOP tables asks, with its concepts' names."""
     from fedeffect.site.omop import wording  # which loads DuckDB
 
-    return wording.in_words(_site(home), question)
+    return wording.in_words(_site(home), questions)
 
 
 def approve(home: Path, study: str) -> None:

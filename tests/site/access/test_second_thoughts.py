@@ -107,7 +107,7 @@ def test_a_held_study_is_shown_whatever_it_leaves_unset(tmp_path, monkeypatch):
     follow_up = {"time": "days", "horizon": 90, "on_treatment": {"stop": "stopped"}}
     asked = msgspec.to_builtins(question()) | {"outcome_type": "survival", "follow_up": follow_up}
     study = operator.HeldStudy("s", "ann", "", "today", msgspec.convert(asked, Question))
-    monkeypatch.setattr(operator, "held_studies", lambda _: [study])
+    monkeypatch.setattr(operator, "waiting", lambda _: ([study], []))
     (tmp_path / "policy.toml").touch()
     assert 'stop = "stopped"' in CliRunner().invoke(held, ["--home", str(tmp_path)]).output
 

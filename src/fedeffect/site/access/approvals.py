@@ -1,6 +1,6 @@
 """Studies that wait for the hospital's own decision."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
 from typing import Literal
 
@@ -81,21 +81,34 @@ class Approvals:
     def was_held(self, study: str) -> bool:
         return bool(self._database.value("SELECT 1 FROM approvals WHERE study = ?", study))
 
+    def listed(self) -> list[HeldStudy]:
+        """The studies that wait."""
+        rejected = self._rejected()
+        return [held for held, _ in self._undecided("true") if held.study not in rejected]
+
+    def note_shown(self, studies: Iterable[HeldStudy]) -> None:
+        """One that has passed the budget since it was listed must be shown again."""
+        with self._database.transaction() as database:
+            for shown in studies:
+                for held, question in self._undecided("study = ?", shown.study):
+                    if held == shown:
+                        database.execute("INSERT OR IGNORE INTO shown VALUES (?, ?)", (held.study, question))
+
     def held(self) -> list[HeldStudy]:
         """The studies that wait, which then count as shown to the hospital."""
-        rows = self._database.rows(
+        self.note_shown(studies := self.listed())
+        return studies
+
+    def _undecided(self, condition: str, *arguments: str) -> Iterator[tuple[HeldStudy, str]]:
+        """Each with its question as it is stored."""
+        for study, analyst, title, since, question, is_over in self._database.rows(
             "SELECT study, analyst, title, strftime('%Y-%m-%dT%H:%M:%S+00:00', since), question, "
-            "(study, question) IN over_budget FROM approvals WHERE decision IS NULL ORDER BY since, rowid"
-        )
-        rows = [row for row in rows if row[0] not in self._rejected()]
-        with self._database.transaction() as database:
-            database.executemany(
-                "INSERT OR IGNORE INTO shown VALUES (?, ?)", [(row[0], row[4]) for row in rows]
-            )
-        return [
-            HeldStudy(study, analyst, title, since, msgspec.json.decode(question, type=Question), bool(over))
-            for study, analyst, title, since, question, over in rows
-        ]
+            f"(study, question) IN over_budget FROM approvals WHERE decision IS NULL AND {condition} "
+            "ORDER BY since, rowid",
+            *arguments,
+        ):
+            asked = msgspec.json.decode(question, type=Question)
+            yield HeldStudy(study, analyst, title, since, asked, bool(is_over)), question
 
     def waiting(self) -> set[str]:
         rows = self._database.rows("SELECT study FROM approvals WHERE decision IS NULL")

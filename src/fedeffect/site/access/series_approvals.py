@@ -1,10 +1,10 @@
 """One approval for a whole series, such as a screen of hundreds of pairs.
 
-The site works out the series' questions from the file that the hospital is shown. An approval covers just
-those, from that analyst, whatever series a coordinator says that a study is in.
+The site works out the series' questions from its file, and shows them to the hospital. An approval covers
+just those, from that analyst, whatever series a coordinator says that a study is in.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, Literal
 
 import msgspec
@@ -31,6 +31,11 @@ class HeldSeries(msgspec.Struct, frozen=True):
     """The ids of those that wait now."""
     over_budget: bool
     """One of those passes the budget, so an approval lets all of them pass it."""
+    members: tuple[tuple[str, Question], ...]
+    """The name and the question of each study that an approval would cover."""
+
+    def covers(self, study: str, question: Question) -> bool:
+        return study in self.held and any(question == each for _, each in self.members)
 
 
 class SeriesApprovals:
@@ -42,10 +47,7 @@ class SeriesApprovals:
 
     def learn(self, task: Task, file: Mapping[str, Any] | None) -> None:
         """The first file under an id stands. If it is missing or unsound, the studies are held singly."""
-        try:
-            digests = {_digest(member.study.question()) for member in parse_series(file or {})}
-        except StudyError:
-            digests = set()
+        digests = {_digest(question) for _, question in _members(file)}
         with self._database.transaction() as database:
             row = task.series, task.owner, msgspec.json.encode(file).decode()
             if database.execute("INSERT OR IGNORE INTO series VALUES (?, ?, ?, NULL, 0)", row).rowcount:
@@ -69,23 +71,33 @@ class SeriesApprovals:
         )
         return None if shown_over is None else "over budget" if shown_over else "within budget"
 
-    def held(self) -> list[HeldSeries]:
-        """Those that wait for a decision, which then count as shown."""
+    def listed(self) -> list[HeldSeries]:
+        """Those that wait. If an earlier release read a file otherwise, its studies are held singly."""
         found = []
-        for series, analyst, file in self._database.rows(
+        for series, analyst, text in self._database.rows(
             "SELECT id, analyst, file FROM series WHERE NOT is_approved"
         ):
             flagged = f"SELECT study, (study, question) IN over_budget FROM {_WAITING}"
-            if waiting := dict(self._database.rows(flagged, series)):
+            if not (waiting := dict(self._database.rows(flagged, series))):
+                continue
+            members = _members(file := msgspec.json.decode(text))
+            digests = self._database.rows("SELECT digest FROM in_series WHERE series = ?", series)
+            if {*digests} == {(_digest(question),) for _, question in members}:
                 is_over = any(waiting.values())
-                self._database.change(
-                    "UPDATE series SET shown_over = ? WHERE id = ? AND NOT is_approved", is_over, series
-                )
-                studies = self._database.value("SELECT count(*) FROM in_series WHERE series = ?", series)
-                found.append(
-                    HeldSeries(series, analyst, msgspec.json.decode(file), studies, (*waiting,), is_over)
-                )
+                found.append(HeldSeries(series, analyst, file, len(digests), (*waiting,), is_over, members))
         return found
+
+    def note_shown(self, series: Iterable[HeldSeries]) -> None:
+        for each in series:
+            self._database.change(
+                "UPDATE series SET shown_over = ? WHERE id = ? AND NOT is_approved",
+                *(each.over_budget, each.series),
+            )
+
+    def held(self) -> list[HeldSeries]:
+        """Those that wait, which then count as shown."""
+        self.note_shown(series := self.listed())
+        return series
 
     def approve(self, series: str) -> bool:
         """Returns False unless it has been shown, and waits."""
@@ -100,6 +112,13 @@ class SeriesApprovals:
     def release(self, series: str) -> None:
         """Its held studies are judged afresh."""
         self._database.change(_RELEASE, series)
+
+
+def _members(file: Mapping[str, Any] | None) -> tuple[tuple[str, Question], ...]:
+    try:
+        return tuple((member.name, member.study.question()) for member in parse_series(file or {}))
+    except StudyError:
+        return ()
 
 
 def _digest(question: Question) -> str:

@@ -1,6 +1,6 @@
 """A study of OMOP tables in words, with the site's own names for its concepts, for whoever approves it."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator, Sequence
 
 from fedeffect.data.omop import vocabulary
 from fedeffect.data.omop.opening import opened
@@ -11,27 +11,41 @@ from fedeffect.site.home import SiteHome
 from fedeffect.site.loading.loader import Loader
 from fedeffect.site.omop.cohorts import allowance
 from fedeffect.study.model import Question
-from fedeffect.study.omop.design import Design, design_of
+from fedeffect.study.omop.design import design_of
 from fedeffect.study.omop.measures import taken_in_words
 from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback
-from fedeffect.study.omop.sets import ConceptSet, as_set, set_in_words
+from fedeffect.study.omop.sets import as_set, set_in_words
 from fedeffect.study.omop.wording import design_in_words
 
 
-def in_words(home: SiteHome, question: Question) -> list[str]:
-    design = design_of(question)
-    written = {name: as_set(each) for name, each in sorted((question.concepts or {}).items())}
+def in_words(home: SiteHome, questions: Sequence[Question]) -> list[list[str]]:
+    """A study of flat tables has no sentences."""
+    omop = [each for each in questions if each.is_omop]
     try:
-        names = _names(home, design, written.values())
+        names = _names(home, sorted({concept for each in omop for concept in _mentioned(each)}))
     except TableError as error:
-        return [*design_in_words(question), f"The concepts' names cannot be read. {error}"]
+        unnamed = f"The concepts' names cannot be read. {error}"
+        return [[*design_in_words(each), unnamed] if each.is_omop else [] for each in questions]
 
     def named(concept: int) -> str:
         return f"{names.get(concept, 'an unknown concept')} ({concept})"
 
-    sets = (f"{name} is {set_in_words(concepts, named)}." for name, concepts in written.items())
-    lookbacks = (_lookback_in_words(name, lookback, named) for name, lookback in design.lookbacks.items())
-    return [*design_in_words(question), *sets, *lookbacks]
+    return [[*_sentences(each, named)] if each.is_omop else [] for each in questions]
+
+
+def _sentences(question: Question, named: Callable[[int], str]) -> Iterator[str]:
+    yield from design_in_words(question)
+    for name, concepts in sorted((question.concepts or {}).items()):
+        yield f"{name} is {set_in_words(as_set(concepts), named)}."
+    for name, lookback in design_of(question).lookbacks.items():
+        yield _lookback_in_words(name, lookback, named)
+
+
+def _mentioned(question: Question) -> Iterator[int]:
+    for concepts in (question.concepts or {}).values():
+        yield from as_set(concepts).mentioned
+    for lookback in design_of(question).lookbacks.values():
+        yield from lookback.units
 
 
 def _lookback_in_words(name: str, lookback: Lookback, named: Callable[[int], str]) -> str:
@@ -41,9 +55,7 @@ def _lookback_in_words(name: str, lookback: Lookback, named: Callable[[int], str
     return f"{name} is {taken_in_words(lookback)}{units}, {start} to day {last}."
 
 
-def _names(home: SiteHome, design: Design, sets: Iterable[ConceptSet]) -> dict[int, str]:
-    units = (unit for each in design.lookbacks.values() for unit in each.units)
-    ids = [*(concept for each in sets for concept in each.mentioned), *units]
+def _names(home: SiteHome, ids: list[int]) -> dict[int, str]:
     allowed = allowance(home.policy().resources)
     if not isinstance(store := Loader(home, home.policy).last(), Store):
         raise TableError("The tables have not been loaded.")
