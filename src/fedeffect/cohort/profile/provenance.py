@@ -14,7 +14,7 @@ from fedeffect.cohort.vetting.unrecorded_outcomes import (
     unrecorded_outcomes,
     weighty_doubts,
 )
-from fedeffect.disclosure.account import ACCOUNT_COST, accounted_sets
+from fedeffect.disclosure.account import ACCOUNT_COST, accounted_sets, for_database
 from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
@@ -91,8 +91,11 @@ def with_provenance(
 def _recorded_sets(question: Question, stated: Provenance, limits: Limits) -> list[bool]:
     """Nothing is said of a set that the study does not read. An outcome is judged by the whole database."""
     sets = sorted(question.concepts or ())
-    in_cohort = are_enough([stated.set_patients[name] for name in sets], limits, "sets").tolist()
-    recorded = dict(zip(sets, in_cohort, strict=True))
+    recorded = {
+        name: is_enough(stated.set_patients[name], limits, "sets", stated.set_hashes.get(name))
+        for name in sets
+        if name not in stated.outcomes
+    }
     recorded |= dict.fromkeys(unused_sets(question), False)
     recorded |= are_common(stated, limits)
     return [recorded[name] for name in sets]
@@ -108,7 +111,9 @@ def _state_outcomes(
         patients, domain = stated.outcomes[name]
         share = 0.0
         if common[name] and domain:
-            (noisy,) = raised(np.array([patients]), limits, "outcome", stated.set_hashes[name])
+            (noisy,) = raised(
+                np.array([patients]), for_database(limits, stated, name), "outcome", stated.set_hashes[name]
+            )
             share = noisy / max(stated.people_for(name), 1)
             arrays["omop_outcome_domains"][at] = DOMAINS.index(domain)
         arrays["omop_outcome_shares"][at] = halvings(share)
@@ -130,16 +135,21 @@ def _state_account(
         exact[cell] = max(exact[cell], doubt.patients or 0)
     for each, size in accounted_sets(question):
         counts, about = exact[rows[each]], ("account", stated.set_hashes.get(each or ""))
-        noise, share = Noise(limits, canonical_json([*about, size]), counts.tobytes()), ACCOUNT_COST / size
-        noisy = noise.on_counts(counts, share)
-        is_shown = are_enough(counts, limits, *about) & (
-            noisy >= limits.min_cell + 2 * noise.deviation(share)
-        )
-        arrays["omop_account"][rows[each]] = np.searchsorted(_BETWEEN_STEPS, noisy * is_shown)
+        members = _shown(counts[:1], for_database(limits, stated, each), size, *about, "people")
+        doubts = _shown(counts[1:], limits, size, *about)
+        arrays["omop_account"][rows[each]] = np.searchsorted(_BETWEEN_STEPS, [*members, *doubts])
     for doubt in weighty_doubts(header, stated, limits):
         arrays["omop_weighty"][rows[doubt.concept_set]] |= 1 << reasons[doubt.reason]
     for name, names in stated.local_names.items():
         arrays["omop_local_names"][rows[name]] = provenance.mark_of_names(names)
+
+
+def _shown(counts: NDArray[np.int64], limits: Limits, size: int, *about: object) -> NDArray[np.int64]:
+    """With their noise, or 0 if they are small."""
+    noise, share = Noise(limits, canonical_json([*about, size]), counts.tobytes()), ACCOUNT_COST / size
+    noisy = noise.on_counts(counts, share)
+    is_shown = are_enough(counts, limits, *about) & (noisy >= limits.min_cell + 2 * noise.deviation(share))
+    return np.where(is_shown, noisy, 0)
 
 
 def _state_scales(

@@ -11,6 +11,7 @@ from typing import Any, cast
 
 from fedeffect.cohort.profile.tallying import own_description
 from fedeffect.cohort.vetting.inquiry import ADJUSTED
+from fedeffect.disclosure.account import for_database
 from fedeffect.disclosure.decisions import always_enough, are_enough, is_enough
 from fedeffect.messages.cohort.conventions import SURELY_EXPECTED, Units
 from fedeffect.messages.cohort.provenance import mark_of_names
@@ -31,7 +32,7 @@ from fedeffect.study.roles import Role, uses
 def are_common(stated: Provenance, limits: Limits) -> dict[str, bool]:
     """For each outcome, whether enough people in the whole database have a record of it."""
     return {
-        name: _is_common(patients, stated.set_hashes.get(name, 0), limits)
+        name: _is_common(patients, stated.set_hashes.get(name, 0), for_database(limits, stated, name))
         for name, (patients, _) in stated.outcomes.items()
     }
 

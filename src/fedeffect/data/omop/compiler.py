@@ -14,6 +14,7 @@ from fedeffect.data.omop.atlas_cohorts import find_atlas_cohorts
 from fedeffect.data.omop.choices import find_choices
 from fedeffect.data.omop.covariates import read_covariates
 from fedeffect.data.omop.engine import Engine
+from fedeffect.data.omop.extract import mark_of_extract
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
 from fedeffect.data.omop.matches import find_matches, find_other_matches
 from fedeffect.data.omop.patients import EXPOSED, find_patients
@@ -96,6 +97,8 @@ def compile_cohort(
             accepts_scales="other scales" in source.accept,
             judged=judged.people,
             local_names=resolved.local_names,
+            by_design=tuple(sorted({*judged.people, *design.nexts}.intersection(resolved.hashes))),
+            extract=mark_of_extract(engine, tables),
         )
     checked.write(folder / "members", resolved.members.values())
     edges = accumulate(map(len, resolved.members.values()), initial=0)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
@@ -32,12 +33,12 @@ from fedeffect.data.omop.standard import Unplaced, maps_to, prepare
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.data.sources.source import Unreadable
 from fedeffect.exact.message import canonical_json, sha256
-from fedeffect.study.omop.criteria.sources import domain_of
+from fedeffect.study.omop.criteria.sources import codeset_name, domain_of
 from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.domains import Domain
 from fedeffect.study.omop.sections import FIRST_LOCAL_ID, folded
-from fedeffect.study.omop.sets import ConceptSet
+from fedeffect.study.omop.sets import Concepts, ConceptSet
 
 _UNENFORCEABLE = (
     "The site cannot apply its policy, which bars a concept whose descendants its vocabulary does not give. "
@@ -163,12 +164,11 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         for name in design.outcomes
         if (lacking := placed.get(name, set()).difference(sight.filled))
     }
-    named, hashes = {}, {}
+    named = {}
     for name in (name for name in design.named if name in members):
         parts = sorted(each for each in definitions.with_operands([name]) if each == name or is_helper(each))
         if names := [each for part in parts if not design.concepts[part].names for each in local[part]]:
             named[name] = "; ".join(names)
-        hashes[name] = _hash(design, name, members)
     unlisted = {name: set() if is_helper(name) else each for name, each in unlisted.items()}
     return Resolved(
         members,
@@ -181,7 +181,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         sight.filled,
         unplaced,
         named,
-        hashes,
+        _hashes(design, members),
         destinations,
     )
 
@@ -210,13 +210,21 @@ def _destinations(engine: Engine, tables: Tables, design: Design) -> dict[str, l
     return found
 
 
-def _hash(design: Design, name: str, members: Mapping[str, NDArray[np.int64]]) -> int:
-    """Never 0, which stands for a set that cannot be used."""
-    parts = [members[name].tobytes()]
-    if design.concepts[name].is_derived:
-        parts += [members[each].tobytes() for each in sorted(design.with_settings([name]))]
-        parts.append(canonical_json(design.concepts[name].criteria(name)))
-    return int(sha256(b"|".join(parts))[:14], 16) + 1
+def _hashes(design: Design, members: Mapping[str, NDArray[np.int64]]) -> dict[str, int]:
+    """Sets with one hash share their noise, so it covers all that decides their episodes, and no name.
+
+    It is never 0, which stands for a set that cannot be used.
+    """
+    found: dict[str, str] = {}
+    for name in filter(members.__contains__, design.definitions.ordered):
+        concepts = design.concepts[name]
+        rules = replace(concepts, names=(), **dict.fromkeys(Concepts.__struct_fields__, ()))
+        rules = replace(rules.with_names(lambda each: found.get(each, "")), next=concepts.next and "event")
+        parts = [members[name].tobytes(), *[canonical_json(rules)] * (rules != ConceptSet())]
+        if concepts.cohort:
+            parts += [members[codeset_name(key)].tobytes() for key in sorted(concepts.cohort.codesets)]
+        found[name] = sha256(b"|".join(parts))
+    return {name: int(found[name][:14], 16) + 1 for name in design.named if name in found}
 
 
 def _add_codesets(engine: Engine, tables: Tables, design: Design, places: Mapping[str, int]) -> set[int]:

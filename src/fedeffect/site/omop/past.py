@@ -89,7 +89,16 @@ class _Meanings:
         self.most_events = int(np.bincount(rows).max(initial=1))
         """The most outcomes with a setting that any one patient has. It moves no more of them for her."""
         self.rules = tuple(rule for rule in design.rules if rule != columns.NO_PRIOR_OUTCOME)
+        self._design, self._read = design, dict[str, _Concepts]()
         self._of_columns: dict[frozenset[str], Hashable] = {}
+
+    def read_by(self, name: str) -> _Concepts:
+        """All that can decide who is in a set."""
+        if name not in self._read:
+            reads = self._design.definitions.reads(name)
+            parts = {self.concepts[each.concepts] if each.concepts else _whole(each.table) for each in reads}
+            self._read[name] = parts.pop() if len(parts) == 1 else _shared(frozenset().union(*parts))
+        return self._read[name]
 
     def of_columns(self, names: frozenset[str]) -> Hashable:
         """All that decides which of these columns count as another cohort's."""
@@ -161,16 +170,22 @@ class PastCohorts:
         close = {name for name, patients in cohort.provenance.set_patients.items() if patients in counts}
         told = close.difference(cohort.manifest.design.outcomes)
         return [
-            _meanings_of(cohort).concepts[name] for name in told and told.difference(unused_sets(question))
+            _meanings_of(cohort).read_by(name) for name in told and told.difference(unused_sets(question))
         ]
 
     def accounted(self, question: Question) -> dict[Hashable, tuple[_Concepts, float]]:
         """For each draw of noise in a study's account, the concepts that it counts, and the cost."""
         if (cohort := self._cohort_of(question)) is None:
             return {}
-        hashes, concepts = cohort.provenance.set_hashes, _meanings_of(cohort).concepts
-        sets = ((name, size) for name, size in self._past(question).accounted if name and name in concepts)
-        return {(hashes[name], size): (concepts[name], ACCOUNT_COST / size) for name, size in sets}
+        stated, meanings = cohort.provenance, _meanings_of(cohort)
+        drawn: dict[Hashable, tuple[_Concepts, float]] = {}
+        for name, size in self._past(question).accounted:
+            if name in stated.by_design:  # each cohort draws anew, so to link settings would stop a screen
+                own = meanings.concepts[name] or meanings.read_by(name)
+                drawn[cohort.version, stated.set_hashes[name], size] = own, ACCOUNT_COST / size
+            elif name in stated.set_hashes:
+                drawn[stated.set_hashes[name], size] = meanings.read_by(name), ACCOUNT_COST / size
+        return drawn
 
     def _cohort_of(self, question: Question) -> StoredCohort | None:
         return self._past(question).cohort

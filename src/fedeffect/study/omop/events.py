@@ -111,7 +111,7 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     release: str
     """The data's own version: the CDM's, and the date of its release."""
     set_hashes: dict[str, int]
-    """Of the concepts to which each set resolves. A set that cannot be used here is absent."""
+    """Of what each set resolves to, whatever it is called. A set that cannot be used here is absent."""
     set_patients: dict[str, int]
     """The patients with any record in each set."""
     measurement_names: dict[str, str]
@@ -143,6 +143,10 @@ class Provenance(Struct, frozen=True, omit_defaults=True):
     """What the vocabulary calls the local ids that each set lists, unless the set says what they must be."""
     judged: dict[str, int] = {}
     """For a set that was not sought in the whole database, the people among whom it was counted."""
+    by_design: tuple[str, ...] = ()
+    """The sets whose `set_people` depend on the design's own patients."""
+    extract: str = ""
+    """The same for every cohort of one extract of the tables."""
 
     def people_for(self, name: str) -> int:
         return self.judged.get(name, self.people)

@@ -1,0 +1,21 @@
+# Copies of a set, and copies of a design, averaged the noise away
+
+**Found by** a tester, with two scripts of `open-guards`.
+
+| Script | How it showed | Cause |
+|---|---|---|
+| `copies_of_a_set_read_one_patient.py` | One dry run with 600 copies of a definition read a diagnosis, 10 times in 10 | Each copy had its own threshold. The budget linked sets by the concepts with which they begin, and "any condition" has none |
+| `account_noise_is_drawn_afresh.py` | One set's people read from 50 to 110, for a true 70 | The noise was keyed on the cohort's version, which hashes the design. The budget counted one draw |
+
+**The fix.**
+
+- A set's threshold in the cohort is keyed on its hash, so copies share one. The budget links sets by all that they read, so near copies are held after 33.
+- A count of the whole database is keyed on the site's secret and a mark of the extract. That also covers whether an outcome is common, and its share.
+- A set's hash now covers every rule and no name. It had left out `during`, `results`, `discharged_to` and `gap_days`. Two such sets of one study shared their key, so their figures agreed whenever their counts did.
+
+**What was not done.** The store's version was the obvious key. It hashes barred records too, so they would have changed what leaves. The mark is a hash of the people's ids and of a sample's observation periods.
+To key the whole row of the account alike would have been worse than the bug: the doubts are counted in the cohort, and shared noise would show whether two cohorts' counts are equal. For the same reason a `next` set, and an ATLAS set that is judged on a sample, keep the cohort's key. The budget now counts each of their draws.
+
+K5 is still open: a rare set's threshold in the cohort is drawn again for each design.
+
+**Tests:** `tests/site/omop/test_equal_sets.py`.

@@ -1,0 +1,85 @@
+"""Equal concept sets get one draw of noise, and the budget sees through sets that are nearly equal."""
+
+import json
+
+import pytest
+
+from fedeffect.cohort.workspace import Workspace
+from fedeffect.messages.cohort.provenance import read_provenance
+from fedeffect.messages.protocol import Limits
+from fedeffect.planning.planner import first_step
+from fedeffect.site.access.budget import Budget, Check
+from fedeffect.site.access.policy import Policy
+from fedeffect.site.answers import answer
+from fedeffect.site.database import Database
+from fedeffect.site.omop.past import PastCohorts
+from fedeffect.study.parse import parse_study
+from tests.data.omop import records as cdm
+from tests.data.omop import test_atlas as atlas
+from tests.site.omop.test_budget import DRUGS, hospital
+
+ULCERS, RARE = 70, 15
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    database = hospital(300, DRUGS[:2])
+    for concept, patients in ((cdm.AIDS, RARE), (cdm.ULCER, ULCERS)):
+        database.rows["condition_occurrence"] += [(n, concept, -20 - n) for n in range(1, patients + 1)]
+    return database.write(tmp_path_factory.mktemp("tables"))
+
+
+def told(table, document, folder, secret=""):
+    """With the cohort's own secret, as a site has it."""
+    question = parse_study(document).question()
+    limits = Limits(secret=table.version + secret, lasting_secret=secret)
+    summary = answer(first_step(question).request, "site", table, limits, Workspace(folder / "work")).summary
+    return summary, read_provenance(question, summary)
+
+
+def test_a_sets_people_have_one_draw_whatever_the_design_and_the_names(tables, tmp_path):
+    figures = {secret: set() for secret in "abcd"}
+    for run in range(4):
+        sets = {f"sore_{run}": [cdm.ULCER], f"since_{run}": {"of": f"sore_{run}", "gap_days": 5}}
+        document = cdm.study(concepts=sets, covariates=[*sets], follow_up={"horizon": 300 + run})
+        table = cdm.compiled(tables, tmp_path, document)
+        for secret, seen in figures.items():
+            people = told(table, document, tmp_path, secret)[1].people
+            seen.add(tuple(people.get(name) for name in sets))
+    assert all(len(seen) == 1 for seen in figures.values())
+    assert len(set().union(*figures.values())) > 1  # each site has its own
+
+
+def test_copies_of_a_rare_set_share_one_threshold(tables, tmp_path):
+    sets = {f"rare_{at}": [cdm.AIDS] for at in range(20)}
+    table = cdm.compiled(tables, tmp_path, document := cdm.study(concepts=sets, covariates=[*sets]))
+    places = [at for at, name in enumerate(sorted(document["concepts"])) if name in sets]
+    summaries = (told(table, document, tmp_path, str(secret))[0] for secret in range(12))
+    assert {each.arrays["omop_recorded_sets"][places].sum() for each in summaries} == {0, len(sets)}
+
+
+def test_sets_that_differ_in_any_rule_share_no_draw(tables, tmp_path):
+    """Their figures would be equal exactly when their counts are."""
+    rules = [
+        {},
+        {"during": "ulcer"},
+        {"during": "bleed"},
+        {"gap_days": 3},
+        {"without": {"concepts": "ulcer", "days": [-9, 0]}},
+    ]
+    sets = {f"rare_{at}": {"include": [cdm.AIDS], **each} for at, each in enumerate(rules)}
+    hashes = cdm.compiled(tables, tmp_path, cdm.study(concepts=sets)).provenance.set_hashes
+    assert len({hashes[name] for name in sets}) == len(sets)
+
+
+@pytest.mark.parametrize(("copies", "is_held"), [(5, False), (40, True)])
+def test_sets_that_begin_with_any_record_are_linked_by_what_else_they_read(tables, tmp_path, copies, is_held):
+    near = atlas.group(atlas.related(atlas.event(codeset=atlas.ULCER), 0, 0))
+    definition = atlas.definition({"ConditionOccurrence": {"CorrelatedCriteria": near}})
+    definition["ConceptSets"][atlas.ULCER]["expression"]["items"][0]["concept"]["CONCEPT_ID"] = cdm.AIDS
+    sets = {f"copy_{at}": {"of": "base", "gap_days": at} for at in range(copies)}
+    document = cdm.study(concepts=sets | {"base": {"atlas": json.dumps(definition)}}, covariates=[*sets])
+    table, asked = cdm.compiled(tables, tmp_path, document), parse_study(document).question()
+    assert table.provenance.set_patients["copy_0"] == RARE
+    check = Check(PastCohorts(table, lambda _: table), Policy())
+    assert Budget(Database(":memory:")).would_overspend("key", "ann", asked, check) == is_held
