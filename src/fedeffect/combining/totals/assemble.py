@@ -12,12 +12,14 @@ from fedeffect.combining.totals.attrition import attrition, exclusions
 from fedeffect.combining.totals.coding import coding_check, miscoded_outcomes, odd_covariates
 from fedeffect.combining.totals.contrasts import contrasts
 from fedeffect.combining.totals.controls import Controls, sensitivity
+from fedeffect.combining.totals.equal_hospitals import equal_hospitals
 from fedeffect.combining.totals.limits import row_limit
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profiles import Profiles
 from fedeffect.combining.totals.tails import trimming
 from fedeffect.combining.totals.untimed import timing_warnings
 from fedeffect.combining.totals.warnings import lacking_check, warnings
+from fedeffect.combining.totals.whole_network import whole_network
 from fedeffect.designs.combine import combine_of
 from fedeffect.exact.message import Message, sha256
 from fedeffect.messages.methods import METHOD
@@ -60,25 +62,25 @@ def combine(
     checks.append(coding_check(network, network.sites))
     checks += lacking_check(network)
     risk_ratio = outcomes.risk_ratio(network, main)
-    headline = network.headline
-    calibrated = controls.calibrated(headline, risk_ratio)
+    headline = network.stated(network.headline)
+    calibrated = controls.calibrated(risk_ratio)
     has_bias = any(check.name == "negative_controls" and check.verdict == "fail" for check in checks)
     spanned = calibrated if has_bias else None
     if spanned is not None:
         headline = spanning(headline, spanned)
 
-    estimands = outcomes.estimands(network, headline, sites.equal_hospitals(network, entries))
+    estimands = outcomes.estimands(network, headline, equal_hospitals(network))
     robustness = structs.replace(
         sensitivity(network, headline, risk_ratio, calibrated),
-        calibrated_risk_ratio=controls.calibrated_ratio(risk_ratio, of_hazards=False),
-        calibrated_hazard_ratio=controls.calibrated_ratio(estimands.hazard_ratio or None, of_hazards=True),
+        calibrated_risk_ratio=controls.calibrated_risk_ratio(main),
+        calibrated_hazard_ratio=controls.calibrated_hazard_ratio(main),
     )
     profiles = Profiles.of(network)
     curves = {name: profiles.curve(name) for name in question.modifiers} if profiles else {}
-    whole_network, assumption = sites.whole_network(network, headline, entries, chain(*curves.values()))
+    for_everyone, assumption = whole_network(network, headline, entries, chain(*curves.values()))
     omissions = (*_omissions(network), *(profiles.omissions() if profiles else ()))
     scale = asked.encoding.outcome.scale
-    borrowing = network.agreement.borrowing
+    spread = network.agreement.spread
     statistic, degrees, p_value = profiles.variation() if profiles else (None, 0, None)
     cut = everyone.cut(0)
     trimmed = trimming(everyone)
@@ -92,10 +94,10 @@ def combine(
         rows=arms.treated.rows + arms.control.rows,
         effect=headline,
         face_value=network.face_value.difference(),
-        consensus=network.consensus,
+        consensus=network.stated(network.consensus),
         standard_error=network.face_value.standard_error * scale,
         bias_allowance=network.face_value.allowance * scale,
-        whole_network=whole_network,
+        whole_network=for_everyone,
         whole_network_assumes=assumption,
         arms=arms,
         warnings=(
@@ -118,12 +120,10 @@ def combine(
         modifiers=curves,
         negative_controls=controls.effects(),
         calibration=controls.calibration() if question.negative_controls else UNSET,
-        secondary_outcomes={name: controls.with_calibrated(each) for name, each in secondary.items()}
+        secondary_outcomes={name: controls.with_calibrated(name, each) for name, each in secondary.items()}
         or UNSET,
         estimands=estimands,
-        heterogeneity=Heterogeneity(
-            statistic, degrees, p_value, borrowing.spread * scale if borrowing else None
-        ),
+        heterogeneity=Heterogeneity(statistic, degrees, p_value, spread and spread * scale),
         sensitivity=robustness,
         survival=survival.survival(network, headline),
         rates=survival.rates(network, arms),
@@ -137,9 +137,6 @@ def combine(
 
 
 def _omissions(network: Network) -> tuple[Omission, ...]:
-    controls = network.request.question.negative_controls
-    measures = {f"subgroups.{name}": each for name, each in outcomes.subgroup_measures(network).items()}
-    for name, measure in outcomes.other_measures(network).items():
-        measures[f"{'negative_controls' if name in controls else 'secondary_outcomes'}.{name}"] = measure
+    measures = outcomes.measures_by_part(network)
     found = (Omission(part, outcomes.omitted(network, measure)) for part, measure in measures.items())
     return tuple(omission for omission in found if omission.sites)

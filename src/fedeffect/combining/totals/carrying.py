@@ -13,7 +13,7 @@ from fedeffect.combining.totals.stating import Contrast
 from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Z_95, Floats, floats, total
 
-Figure = Callable[[Reading], Contrast | None]
+Comparison = Callable[[Reading], Contrast | None]
 
 LEAST = 1e-6  # of a risk, or of an amount in standard deviations
 _WIDEST_RATIO = 4.0
@@ -38,7 +38,7 @@ class Omitting:
     """The same, without that allowance."""
     left_out: Reading | None
 
-    def contrast(self, figure: Figure, scale: Scale | None) -> Contrast | None:
+    def contrast(self, figure: Comparison, scale: Scale | None) -> Contrast | None:
         """With a scale, the patients who are left out keep their own baseline."""
         if scale is None or self.left_out is None:
             return figure(self.reading)

@@ -6,15 +6,16 @@ from functools import partial
 from itertools import combinations
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from fedeffect.combining.estimate.intervals import UPPER_95, around, with_bias
+from fedeffect.combining.estimate.figure import Figure, independent_sum
 from fedeffect.combining.estimate.types import Contrast, Interval
 from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.outcomes import omitted, subgroup_measures
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.exact.maths import t_quantile, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score.plan import Measure
 from fedeffect.study.grammar import parse_condition
 
@@ -82,10 +83,25 @@ def _between(reading: Reading, first: Measure, second: Measure | None, left_out:
         return None
     sampling = max(_sampling(inside) + _sampling(other) - 2 * covariance, 0.0)
     error = math.sqrt(sampling + total(inside.arms.noise + other.arms.noise)) / (1 - share)
-    critical = t_quantile(UPPER_95, min(inside.arms.degrees, other.arms.degrees))
-    reach = with_bias(critical, error, max(inside.allowance, other.allowance))
-    gap = (inside.estimate - other.estimate) / (1 - share)
-    return around(gap * inside.scaling.scale, reach * inside.scaling.scale)
+    sides = inside.figure(), (other.figure() if second else _rest(inside, other, share)).times(-1.0)
+    errors, critical = np.full(2, error * inside.scaling.scale), max(each.critical for each in sides)
+    return replace(independent_sum(sides), errors=errors, critical=critical).interval()
+
+
+def _rest(subgroup: stating.Contrast, whole: stating.Contrast, share: float) -> Figure:
+    """The effect in everyone else, but for its error. It may hold all the bias that the subgroup does not.
+
+    Matched or stratified means do not add up to the whole cohort's, but do without their imbalance.
+    """
+
+    def left(of_subgroup: ArrayLike, of_whole: ArrayLike) -> Floats:
+        return (floats(of_whole) - share * floats(of_subgroup)) / (1 - share)
+
+    value = left(*(each.estimate - each.arms.imbalance for each in (subgroup, whole)))
+    below, above = allowances = np.maximum(left(subgroup.unmeasured, whole.unmeasured), whole.unmeasured)
+    correction = np.clip(left(subgroup.correction, whole.correction), -below, above)
+    found = Figure(float(value), np.zeros(2), whole.figure().critical, allowances)
+    return found.corrected(float(correction)).times(whole.scaling.scale)
 
 
 def _sampling(effect: stating.Contrast) -> float:

@@ -1,13 +1,13 @@
 """What the negative controls show, and how much unmeasured confounding the estimate could stand."""
 
-import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from fedeffect.combining.estimate.intervals import around
+from fedeffect.combining.estimate.figure import Figure, independent_sum
 from fedeffect.combining.estimate.types import (
     Calibration,
     Diagnostic,
@@ -18,11 +18,11 @@ from fedeffect.combining.estimate.types import (
 from fedeffect.combining.totals import outcomes
 from fedeffect.combining.totals import sensitivity as bounds
 from fedeffect.combining.totals.diagnostics import FALSE_ALARM, verdict
-from fedeffect.combining.totals.hazards import LogRatio
+from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.outcomes import omitted, other_measures
 from fedeffect.combining.totals.stating import Contrast
-from fedeffect.exact.maths import exp, floats, log, total
+from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure
 from fedeffect.study.spelling import some_of
@@ -33,9 +33,27 @@ _MOST_EMPTY_NAMED = 10
 _BEYOND_NOISE = 4.0
 """Deviations. At 3, noise alone gave one of six empty controls patients in one study in 60."""
 _MOST_OMITTED = 0.2
-"""Of the rows. A control shows the bias of the sites that record it, which need not be that of the others."""
+"""Of the patients. A control shows the bias of the sites that record it, which need not be the others'."""
 MOST_CONTROL_RATIO = 0.05
 """A negative control's effect, over its risk without treatment."""
+
+
+class _SystematicError(NamedTuple):
+    """That of one more outcome."""
+
+    whole: Figure
+    bias: Figure
+    """The same estimate, with an interval for what an outcome's own measured imbalance leaves of it."""
+
+    @classmethod
+    def of(cls, effects: Floats, less_imbalance: Floats, errors: Floats) -> "_SystematicError":
+        whole, left = (bounds.systematic_error(each, errors) for each in (effects, less_imbalance))
+        return cls(whole, left.corrected(whole.estimate - left.estimate))
+
+    def removed_from(self, log_ratio: Figure | None) -> Interval | None:
+        if log_ratio is None or log_ratio.exponentiated() is None:
+            return None
+        return _as_ratio(independent_sum([log_ratio, self.bias.times(-1.0)]))
 
 
 @dataclass(frozen=True)
@@ -65,7 +83,7 @@ class Controls:
         ratio_of = outcomes.hazard_ratio if of_hazards else outcomes.risk_ratio
         ratios = {name: ratio_of(self.network, measure) for name, measure in self.measures.items()}
         errors = self._errors_of_hazards if of_hazards else self._errors_of_risks
-        return Calibration(ratios, _as_ratio(around(*errors)) if errors else None)
+        return Calibration(ratios, _as_ratio(errors.whole) if errors else None)
 
     def warnings(self) -> Iterator[str]:
         if empty := [name for name in self.measures if name not in self.contrasts]:
@@ -112,28 +130,36 @@ class Controls:
         """If so, only its hazard shows bias: a drug that saves lives raises the risk of everything else."""
         return self.measures[name].has_hazards and self.network.plan.has_competing
 
-    def calibrated_ratio(self, ratio: Interval | None, *, of_hazards: bool) -> Interval | None:
-        """A ratio, if its bias is one more draw from the distribution of the controls' own."""
-        errors = self._errors_of_hazards if of_hazards else self._errors_of_risks
-        if ratio is None or errors is None:
+    def calibrated_risk_ratio(self, measure: Measure) -> Interval | None:
+        """If its bias is one more draw from the distribution of the controls' own."""
+        if (errors := self._errors_of_risks) is None:
             return None
-        bias, doubt = errors
-        centre, low, high = log([ratio.estimate, ratio.low, ratio.high]).tolist()
-        return _as_ratio(around(centre - bias, math.sqrt((high - low) * (high - low) / 4 + doubt * doubt)))
-
-    def with_calibrated(self, outcome: SecondaryOutcome) -> SecondaryOutcome:
-        return replace(
-            outcome,
-            calibrated_risk_ratio=self.calibrated_ratio(outcome.risk_ratio, of_hazards=False),
-            calibrated_hazard_ratio=self.calibrated_ratio(outcome.hazard_ratio, of_hazards=True),
+        return self.network.of_measure(
+            measure, lambda contrast: errors.removed_from(contrast.log_ratio(contrast.log_risk_ratio()))
         )
 
-    def calibrated(self, headline: Interval, risk_ratio: Interval | None) -> Interval | None:
+    def calibrated_hazard_ratio(self, measure: Measure) -> Interval | None:
+        if (errors := self._errors_of_hazards) is None:
+            return None
+        return self.network.state(
+            lambda reading: errors.removed_from(reading.log_ratio(Course.hazard_ratio, measure))
+        )
+
+    def with_calibrated(self, name: str, outcome: SecondaryOutcome) -> SecondaryOutcome:
+        measure = other_measures(self.network)[name]
+        return replace(
+            outcome,
+            calibrated_risk_ratio=outcome.risk_ratio and self.calibrated_risk_ratio(measure),
+            calibrated_hazard_ratio=outcome.hazard_ratio and self.calibrated_hazard_ratio(measure),
+        )
+
+    def calibrated(self, risk_ratio: Interval | None) -> Interval | None:
         """The same for the headline. Risks are compared as ratios, and other outcomes in standard
         deviations."""
         main = self.network.readings[0].headline
         assert main is not None
-        ratio = self.calibrated_ratio(risk_ratio, of_hazards=False)
+        headline = self.network.headline
+        ratio = self.calibrated_risk_ratio(self.network.plan.headline)
         if ratio is not None and risk_ratio is not None:
             ratios = floats([ratio.estimate, ratio.low, ratio.high])
             rows = self.network.readings[0].rows
@@ -142,51 +168,47 @@ class Controls:
                 1.0 if self.network.request.question.resolved_estimand == "att" else rows[1] / total(rows)
             )
             untreated = main.arms.values[0] * (1 + treated * (risk_ratio.estimate / ratios - 1))
-            ends = untreated * (ratios - 1) + headline.estimate - main.difference().estimate
+            ends = untreated * (ratios - 1) + headline.estimate - main.figure().estimate
             return self.network.possible(Interval(*ends.tolist()))
         usable = list(self._representative().values())
         if len(usable) < bounds.FEWEST_CONTROLS:
             return None
-        in_errors = floats([each.estimate / each.standard_error for each in usable])
-        bias, doubt = bounds.systematic_error(in_errors, np.ones(len(usable)))
-        error = main.standard_error * main.scaling.scale
-        reach = (headline.high - headline.low) / 2
-        found = around(
-            headline.estimate - bias * error, math.sqrt(reach * reach + doubt * error * doubt * error)
-        )
-        return self.network.possible(found)
+        effects = [(each.estimate, each.estimate - each.arms.imbalance) for each in usable]
+        whole, less_imbalance = floats(effects).T / [each.standard_error for each in usable]
+        in_errors = _SystematicError.of(whole, less_imbalance, np.ones(len(usable))).bias
+        removed = in_errors.times(-main.standard_error * main.scaling.scale)
+        return self.network.stated(independent_sum([headline, removed]))
 
     def _representative(self) -> dict[str, Contrast]:
         network = self.network
-        rows = sum(map(network.rows_of, network.sites))
         return {
             name: contrast
             for name, contrast in self.contrasts.items()
-            if sum(map(network.rows_of, omitted(network, self.measures[name]))) <= _MOST_OMITTED * rows
+            if network.share_of(omitted(network, self.measures[name])) <= _MOST_OMITTED
         }
 
     @cached_property
-    def _errors_of_risks(self) -> tuple[float, float] | None:
+    def _errors_of_risks(self) -> _SystematicError | None:
         return self._systematic_error(of_hazards=False)
 
     @cached_property
-    def _errors_of_hazards(self) -> tuple[float, float] | None:
+    def _errors_of_hazards(self) -> _SystematicError | None:
         return self._systematic_error(of_hazards=True)
 
-    def _systematic_error(self, of_hazards: bool) -> tuple[float, float] | None:
-        ratios: list[LogRatio | None] = []
+    def _systematic_error(self, of_hazards: bool) -> _SystematicError | None:
+        known = []
         reading = self.network.soundest  # the headline allows for lacking covariates already
         for name in self._representative():
             course = reading.course(self.measures[name]) if of_hazards or self._competes(name) else None
-            if contrast := reading.contrast(self.measures[name]):
-                ratios.append(course.hazard_ratio() if course else contrast.log_risk_ratio())
-        known = [(ratio.estimate, ratio.standard_error) for ratio in ratios if ratio is not None]
-        if len(known) < bounds.FEWEST_CONTROLS:
-            return None
-        return bounds.systematic_error(*floats(known).T)
+            contrast = reading.contrast(self.measures[name])
+            if contrast and (ratio := course.hazard_ratio() if course else contrast.log_risk_ratio()):
+                imbalance = contrast.arms.imbalance * contrast.slope(ratio)
+                known.append((ratio.estimate, ratio.estimate - imbalance, ratio.standard_error))
+        return _SystematicError.of(*floats(known).T) if len(known) >= bounds.FEWEST_CONTROLS else None
 
 
-def _as_ratio(logs: Interval) -> Interval:
+def _as_ratio(figure: Figure) -> Interval:
+    logs = figure.interval()
     return Interval(*exp(np.clip([logs.estimate, logs.low, logs.high], -50, 50)).tolist())
 
 

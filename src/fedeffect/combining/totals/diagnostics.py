@@ -12,6 +12,7 @@ from functools import cache
 
 import numpy as np
 
+from fedeffect.combining.estimate.figure import one_sided
 from fedeffect.combining.estimate.types import BALANCE_LIMIT, Diagnostic, TableOne
 from fedeffect.combining.totals.batches import Noisy
 from fedeffect.combining.totals.positivity import MOST_WITHOUT_CHOICE
@@ -188,15 +189,27 @@ _MISFIT = "One of them predicts worse than a constant would: look for miscoded c
 
 
 def _model_bias(reading: Reading, headline: Contrast) -> Diagnostic:
-    allowance = abs(reading.bias) * headline.scaling.scale
-    ratio = abs(reading.bias) / headline.standard_error
-    end = "high" if reading.bias > 0 else "low"
+    """The allowance for the models' error, with the imbalance that matching or strata leave."""
+    imbalance = headline.arms.imbalance
+    allowances = one_sided(reading.bias) + one_sided(-imbalance)
+    allowance = float(allowances.max())
+    ratio = allowance / headline.standard_error
+    end = "high" if allowances[1] > allowances[0] else "low"
+    consequence = (
+        "Model error, not chance, limits this estimate, and the allowance for it is itself an estimate."
+    )
+    if abs(imbalance) > abs(reading.bias):
+        consequence = (
+            "The matched sets or strata leave an imbalance, which biases the estimate. Rely on the interval, "
+            "or use more strata, a narrower caliper, or weighting without [matching]."
+        )
     return verdict(
         "model_bias",
         ratio,
         ratio <= _MOST_ALLOWANCE,
-        f"The interval's {end} end allows {allowance:.2g}, or {ratio:.2f} standard errors, for bias.",
-        "Model error, not chance, limits this estimate, and the allowance for it is itself an estimate.",
+        f"The interval's {end} end allows {allowance * headline.scaling.scale:.2g}, or {ratio:.2f} standard "
+        "errors, for bias.",
+        consequence,
     )
 
 

@@ -32,7 +32,7 @@ class Pooled:
 
     plan: ScorePlan
     batches: Sequence[Total]
-    repeats: float = 1.0
+    repeats: Callable[[Measure], float] | None = None
     """What variances are multiplied by, since several sites hold the same patients."""
 
     @cached_property
@@ -101,7 +101,7 @@ class Pooled:
         if part is None or measure.population_plan.is_barred:
             return None
         known = self._expectations(measure)
-        inflation = self.repeats * self._inflation(measure, len(part.sites))
+        inflation = known.inflation * self._inflation(measure, len(part.sites))
         known = replace(known, inflation=inflation, shares_denominator=self.plan.has_frequent_patients)
         arms = two_arms(part, known)
         if arms and (effects := self.part(f"effects {measure.name}")):
@@ -162,7 +162,7 @@ class Pooled:
             usual_weight=measure.usual_weight,
             spread=None if measure.is_risk else measure.outcome_plan.spread,
             clusters=self._clusters(measure),
-            inflation=self.repeats,
+            inflation=self.repeats(measure) if self.repeats else 1.0,
             most_weight=2.0 if measure.has_sum_bounds and not self.plan.rows_in_cluster else np.inf,
         )
 

@@ -6,6 +6,7 @@ the rate's own, over independent units, times what the course of events over tim
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -384,6 +385,9 @@ class Course:
             + dot(around * around, self.event_doubt)
             + dot(by_exposure * by_exposure, self.exposed_noise)
         )
+
+
+RatioOf = Callable[[Course], LogRatio | None]
 
 
 def with_counted_competing(intervals: Noisy, counted: Noisy, lengths: Floats) -> Noisy:

@@ -7,15 +7,16 @@ worked out with them and without, and its interval spans both.
 import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
-from functools import reduce
+from functools import partial, reduce
 from itertools import chain
 
 import numpy as np
 
+from fedeffect.combining.estimate.figure import Figure, mixed
 from fedeffect.combining.estimate.intervals import UPPER_95, spanning, within
 from fedeffect.combining.estimate.types import Interval
-from fedeffect.combining.totals.carrying import Figure, Omitting, Scale
-from fedeffect.combining.totals.figures import Pooled
+from fedeffect.combining.totals.carrying import Comparison, Omitting, Scale
+from fedeffect.combining.totals.figures import Pooled, once_for_measure
 from fedeffect.combining.totals.judging.agreement import Agreement
 from fedeffect.combining.totals.judging.faults import is_impossible, swamping_noise
 from fedeffect.combining.totals.judging.findings import Standing
@@ -61,7 +62,7 @@ class Network:
         excluded = agreement.verdicts.excluded
         batches = [each for each in opened if excluded.keys().isdisjoint(each.sites)]
         network = cls(request, summaries, agreement, batches)
-        headline = network._without(()).headline
+        headline = network.without(()).headline
         if headline is None and (noisy := swamping_noise(request.plan, batches)):
             return cls._checked(request, summaries, agreement.given(noisy), opened)
         if headline is None and excluded:
@@ -99,6 +100,10 @@ class Network:
     def rows_of(self, site: str) -> int:
         return self.agreement.missing.rows[site]
 
+    def share_of(self, sites: Collection[str], measure: Measure | None = None) -> float:
+        """Of a measure's population, or the headline's."""
+        return self.agreement.sizes.share(sites, self.sites, measure or self.plan.headline)
+
     @cached_property
     def everyone(self) -> Reading:
         return self._allowing(())
@@ -109,9 +114,9 @@ class Network:
         if self.agreement.missing.foreseen.keys().isdisjoint(self.sites):
             return None
         odd = self.standing("discordant", "outlying")
-        unadjusted = self._without(odd + self.standing("agreeing"))
+        unadjusted = self.without(odd + self.standing("agreeing"))
         return UnadjustedBias(
-            self.agreement, self._without(odd), unadjusted, self._without(odd + self.standing("unadjusted"))
+            self.agreement, self.without(odd), unadjusted, self.without(odd + self.standing("unadjusted"))
         )
 
     @cached_property
@@ -122,7 +127,7 @@ class Network:
     def _cut(self, left_out: Sequence[str]) -> Omitting:
         if not left_out:
             return Omitting(self.everyone, self.everyone, None)
-        theirs = self._without({*self.sites} - {*left_out})
+        theirs = self.without({*self.sites} - {*left_out})
         return Omitting(self._allowing(left_out), self._allowing(left_out, for_everyone=False), theirs)
 
     @cached_property
@@ -157,7 +162,7 @@ class Network:
     def state(self, show: Callable[[Reading], Interval | None]) -> Interval | None:
         return _spanned(map(show, self.readings))
 
-    def of_figure(self, figure: Figure, show: Callable[[Contrast], Interval | None]) -> Interval | None:
+    def of_figure(self, figure: Comparison, show: Callable[[Contrast], Interval | None]) -> Interval | None:
         found = (cut.contrast(figure, scale) for cut, scale in self._stand_ins)
         return _spanned(show(each) for each in found if each)
 
@@ -177,11 +182,11 @@ class Network:
     def of_measure(self, measure: Measure, show: Callable[[Contrast], Interval | None]) -> Interval | None:
         return self.of_figure(lambda reading: reading.contrast(measure), show)
 
-    def weighing_gaps(self, figure: Figure) -> Figure:
+    def weighing_gaps(self, figure: Comparison) -> Comparison:
         """For a figure that a lacking covariate may bias where it does not bias the headline."""
         if self.lacking is None:
             return figure
-        weighed = self.lacking.of_figure(figure, self.plan.headline.outcome_plan.spread)
+        weighed = self.lacking.of_figure(figure, self.plan.headline)
 
         def corrected(reading: Reading) -> Contrast | None:
             found = figure(reading)
@@ -201,19 +206,18 @@ class Network:
         return self.everyone.headline
 
     @cached_property
-    def consensus(self) -> Interval:
+    def consensus(self) -> Figure:
         """The headline, with each discordant site replaced by what the others imply for its patients."""
         discordant = self.standing("discordant")
         agreeing = self._allowing(discordant, for_everyone=False).headline if discordant else None
         if agreeing is None:
-            return self.face_value.difference()
+            return self.face_value.figure()
         own = [self.agreement.effects[site].headline for site in discordant]
         sizes = floats([effect.arms.denominators[0] for effect in own if effect is not None])
         moved = float(total(sizes) / (total(sizes) + agreeing.arms.denominators[0]))
-        # Both parts rest on the same agreeing sites, so their errors add rather than their variances.
-        return self.possible(mixed(agreeing.difference(), self.implied(discordant, sizes), moved))
+        return mixed(agreeing.figure(), self.implied(discordant, sizes), moved)
 
-    def implied(self, sites: Sequence[str], sizes: Floats) -> Interval:
+    def implied(self, sites: Sequence[str], sizes: Floats) -> Figure:
         """What the other sites imply for the patients of these, which count by their `sizes`."""
         agreement = self.agreement
         borrowing = agreement.borrowing
@@ -228,30 +232,35 @@ class Network:
         times /= agreement.mean_over(self._rest(sites), baselines.factors)
         variance = float(np.max(borrowing.implied_variance[places]))
         variance += borrowing.spread * borrowing.spread * float(dot(shares, shares))
-        reach = (Z_95 * math.sqrt(variance) + others.allowance) * max(times[baselines.likely].max(), 1.0)
+        most = max(times[baselines.likely].max(), 1.0)
         ends = [
             implied,
             *(implied + by_scale[baselines.likely]),
             *(others.estimate + self._carried(sites, others)),
         ]
-        return Interval(
-            *(floats([implied, min(ends) - reach, max(ends) + reach]) * others.scaling.scale).tolist()
-        )
+        centres = floats([min(ends), max(ends)]) - implied
+        errors, allowances = np.full(2, math.sqrt(variance)), np.full(2, others.allowance)
+        return Figure(implied, errors * most, Z_95, allowances * most, centres).times(others.scaling.scale)
 
     @cached_property
-    def headline(self) -> Interval:
+    def headline(self) -> Figure:
         if len(self._cuts) == 1:
             return self.consensus
-        return spanning(self.consensus, self.difference(self.plan.headline) or self.consensus)
+        found = (cut.contrast(lambda reading: reading.headline, scale) for cut, scale in self._stand_ins)
+        return reduce(Figure.spanning, (each.figure() for each in found if each), self.consensus)
+
+    def stated(self, effect: Figure) -> Interval:
+        """An effect on the main outcome."""
+        return self.possible(effect.interval())
 
     def possible(self, found: Interval) -> Interval:
         return within(found, -1.0, 1.0) if self.plan.headline.is_risk else found
 
-    def _without(self, sites: Collection[str]) -> Reading:
+    def without(self, sites: Collection[str]) -> Reading:
+        """The other sites' sums, with only the allowances that those give."""
         left_out = set(sites)
         batches = [batch for batch in self.batches if left_out.isdisjoint(batch.sites)]
-        rows = {site: self.rows_of(site) for batch in batches for site in batch.sites}
-        repeats = inflation(self.agreement.copies, rows)
+        repeats = once_for_measure(partial(self._repeats, batches)) if self.agreement.copies else None
         return Reading(
             Pooled(self.plan, batches, repeats),
             self.request.encoding,
@@ -259,18 +268,25 @@ class Network:
             remedy=self.request.question.design.remedy,
         )
 
+    def _repeats(self, batches: Sequence[Total], measure: Measure) -> float:
+        sites = [site for batch in batches if f"means {measure.name}" in batch.sums for site in batch.sites]
+        return max(
+            inflation(self.agreement.copies, {site: variances[site] for site in sites})
+            for variances in self.agreement.sizes.variances(measure)
+        )
+
     def _allowing(self, left_out: Sequence[str], *, for_everyone: bool = True) -> Reading:
         """A reading that allows for lacking covariates, and may allow for the patients that it leaves out."""
-        reading = self._without(left_out)
+        reading = self.without(left_out)
         by_mix = np.zeros(2)
         if left_out and for_everyone and reading.headline is not None:
-            share = sum(map(self.rows_of, left_out)) / sum(map(self.rows_of, self.sites))
-            moves = share * self._carried(left_out, reading.headline)
+            moves = self._carried(left_out, reading.headline)
             by_mix = np.maximum([-moves.min(), moves.max()], 0.0)
 
         def further(measure: Measure) -> Weighed:
             by_gaps = self.lacking.of_measure(measure) if self.lacking else Weighed(np.zeros(2))
-            by_sites = (by_mix + self.agreement.by_swaps) * (measure.outcome == 0)
+            share = self.share_of(left_out, measure) if by_mix.any() else 0.0
+            by_sites = (share * by_mix + self.agreement.by_swaps) * (measure.outcome == 0)
             return replace(by_gaps, allowances=by_gaps.allowances + by_sites)
 
         return widened(reading, further)
@@ -325,14 +341,3 @@ class _Widened(Reading):
 def widened(reading: Reading, further: Callable[[Measure], Weighed]) -> Reading:
     """The reading, with a correction to each effect and further allowances below and above it."""
     return _Widened(**{each.name: getattr(reading, each.name) for each in fields(Reading)}, further=further)
-
-
-def mixed(first: Interval, second: Interval, share_of_second: float) -> Interval:
-    def between(one: float, other: float) -> float:
-        return one + share_of_second * (other - one)
-
-    return Interval(
-        between(first.estimate, second.estimate),
-        between(first.low, second.low),
-        between(first.high, second.high),
-    )

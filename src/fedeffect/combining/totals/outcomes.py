@@ -1,6 +1,5 @@
 """The figures of one measure: its arms, its ratios, and the subgroups and outcomes that are made of them."""
 
-from collections.abc import Callable
 from functools import partial
 
 from msgspec import UNSET, structs
@@ -19,7 +18,7 @@ from fedeffect.combining.estimate.types import (
 from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.counts import shown_events
-from fedeffect.combining.totals.hazards import Course, LogRatio
+from fedeffect.combining.totals.hazards import Course, RatioOf
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import CONTROL, TREATED
 from fedeffect.combining.totals.reading import Reading
@@ -70,13 +69,9 @@ def risk_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -
 
 
 def _ratio_in(
-    which: Callable[[Course], LogRatio | None], reading: Reading, measure: Measure, quantile: float = UPPER_95
+    ratio: RatioOf, reading: Reading, measure: Measure, quantile: float = UPPER_95
 ) -> Interval | None:
-    course = reading.course(measure)
-    contrast = reading.while_followed(measure) if course else None
-    if course is None or contrast is None:
-        return None
-    return contrast.ratio(which(course), quantile)
+    return stating.exponentiated(reading.log_ratio(ratio, measure, quantile))
 
 
 hazard_ratio_in = partial(_ratio_in, Course.hazard_ratio)
@@ -138,6 +133,15 @@ def other_measures(network: Network) -> dict[str, Measure]:
     return dict(
         zip((other.text for other in other_outcomes(network.request.question)), measures, strict=True)
     )
+
+
+def measures_by_part(network: Network) -> dict[str, Measure]:
+    """The subgroups and the further outcomes, by their paths in the result."""
+    controls = network.request.question.negative_controls
+    measures = {f"subgroups.{name}": each for name, each in subgroup_measures(network).items()}
+    for name, measure in other_measures(network).items():
+        measures[f"{'negative_controls' if name in controls else 'secondary_outcomes'}.{name}"] = measure
+    return measures
 
 
 def omitted(network: Network, measure: Measure) -> tuple[str, ...]:

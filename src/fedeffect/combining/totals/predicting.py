@@ -41,7 +41,7 @@ def predicted(
     function = Profiles.of(network)
     findings = unlike_any_patient(asked, profiles, [network.rows_of(each) for each in network.sites])
     if function is None or not bins or not profiles.rows:
-        overall = (entry.effect or entry.borrowed) if entry else network.headline
+        overall = (entry.effect or entry.borrowed) if entry else network.stated(network.headline)
         assert overall is not None
         effects = [overall] * profiles.rows
         cause = "The study has too few patients to say how the effect varies."

@@ -7,10 +7,12 @@ from functools import cache
 
 import numpy as np
 
+from fedeffect.combining.estimate.figure import Figure
+from fedeffect.combining.estimate.intervals import UPPER_95
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import UNSHARED, Pooled
-from fedeffect.combining.totals.hazards import Course
+from fedeffect.combining.totals.hazards import Course, RatioOf
 from fedeffect.combining.totals.positivity import EMPTY, MOST_WITHOUT_CHOICE, emptiness
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
@@ -85,6 +87,12 @@ class Reading:
         for move in bias, doubt, -arms.imbalance:
             below, above = below + max(-move, 0.0), above + max(move, 0.0)
         return Contrast(arms, (below, above), scaling, measure.is_risk)
+
+    def log_ratio(self, ratio: RatioOf, measure: Measure, quantile: float = UPPER_95) -> Figure | None:
+        """Of hazards or of rates."""
+        course = self.course(measure)
+        contrast = self.while_followed(measure) if course else None
+        return contrast.log_ratio(ratio(course), quantile) if course and contrast else None
 
     def by_cutting(self, measure: Measure) -> Floats:
         """The allowances, below and above, for the values that the outcome's bounds cut."""

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedeffect.combining.estimate.figure import Figure, by_chance
 from fedeffect.combining.estimate.types import Bound, Interval, Range, Sensitivity
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Z_95, Floats, bisect, exp, t_quantile, total
@@ -87,8 +88,8 @@ def _e_values(ratio: Interval | None) -> tuple[float | None, float | None]:
     return e_value(ratio.estimate), e_value(min(max(ratio.low, 1.0), ratio.high))
 
 
-def systematic_error(effects: Floats, errors: Floats) -> tuple[float, float]:
-    """The controls' mean effect, and half the width of a 95% prediction interval for one more.
+def systematic_error(effects: Floats, errors: Floats) -> Figure:
+    """The controls' mean effect, with the error of predicting one more.
 
     Their variance is Paule and Mandel's: the one at which their scatter is just what would be expected.
     """
@@ -101,5 +102,4 @@ def systematic_error(effects: Floats, errors: Floats) -> tuple[float, float]:
 
     variance = bisect(lambda v: count - 1 - fit(v)[2], 0.0, dot(effects, effects))
     mean, mean_variance, _ = fit(variance)
-    reach = t_quantile(0.975, count - 1) * np.sqrt(variance + mean_variance)
-    return float(mean), float(reach)
+    return by_chance(float(mean), math.sqrt(variance + mean_variance), float(t_quantile(0.975, count - 1)))

@@ -15,6 +15,7 @@ from fedeffect.combining.totals.figures import Pooled
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.profile_fit import ProfileFit, ProfileSums
 from fedeffect.combining.totals.profiles import Profiles
+from fedeffect.combining.totals.sites import allowances_at
 from fedeffect.combining.transfer.shapes import departure
 from fedeffect.exact import linalg
 from fedeffect.exact.maths import Z_95, Floats, floats, total
@@ -62,8 +63,12 @@ def _moved(profiles: Profiles, bins: Mapping[Trait, Bins], site: Site, shape: Pr
     likely = effect.estimate + scale * (likely + own_shape + shift)
     readings = [own_shape + moved for moved in (shift, untied)]
     cautious = effect.estimate + scale * (cautious + floats(readings))
-    low = cautious.min(axis=0) - np.sqrt(squares + np.square(effect.estimate - effect.low)) - below
-    high = cautious.max(axis=0) + np.sqrt(squares + np.square(effect.high - effect.estimate)) + above
+    # The allowances for bias are no error, so they add in full.
+    allowances = allowances_at(network, site.site)
+    reach = floats([effect.estimate - effect.low, effect.high - effect.estimate])
+    chance = np.maximum(reach - allowances, 0.0)[:, None]
+    down, up = np.sqrt(squares + chance * chance) - chance + reach[:, None]
+    low, high = cautious.min(axis=0) - down - below, cautious.max(axis=0) + up + above
     ends = np.stack([likely, np.minimum(low, likely), np.maximum(high, likely)])
     return list(map(network.possible, map(Interval, *ends.tolist())))
 

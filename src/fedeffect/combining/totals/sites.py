@@ -1,29 +1,26 @@
-"""Each site's entry in an estimate, the weights by which it borrows, and a range for those that are
-missing."""
+"""Each site's entry in an estimate, and the weights by which it borrows."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
-from functools import reduce
 
 import numpy as np
 from msgspec import UNSET, structs
 
-from fedeffect.combining.estimate.intervals import around, spanning, with_bias
-from fedeffect.combining.estimate.types import Interval, ModifierPoint, Range, Site, Transfer
+from fedeffect.combining.estimate.figure import Figure, by_chance, independent_sum
+from fedeffect.combining.estimate.intervals import spanning, with_bias
+from fedeffect.combining.estimate.types import Interval, Site, Transfer
 from fedeffect.combining.estimate.weights import MOST_IN_FULL, published
-from fedeffect.combining.totals.attrition import attrition, unassigned
-from fedeffect.combining.totals.carrying import Scale, factors_between
+from fedeffect.combining.totals.attrition import attrition
 from fedeffect.combining.totals.coding import coding_check
 from fedeffect.combining.totals.diagnostics import diagnostics
-from fedeffect.combining.totals.judging.faults import is_impossible
+from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.judging.unadjusted_bias import Weighed
-from fedeffect.combining.totals.network import Network, mixed, widened
-from fedeffect.combining.totals.outcomes import hazard_ratio_in, rate_ratio_in
+from fedeffect.combining.totals.network import Network, widened
 from fedeffect.combining.totals.own import own_sums
+from fedeffect.combining.totals.own_ratios import own_ratio
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.transfer.posterior import LowRank
-from fedeffect.exact.linalg import matvec
 from fedeffect.exact.maths import Z_95, Floats, floats, t_quantile, total
 from fedeffect.messages.protocol import NonContributor
 
@@ -41,7 +38,7 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
     ]
     contributing = _reconciled_rows(network)
     places = network.agreement.places
-    like_any = _like_any(network)
+    like_others = network.stated(like_any(network))
     corrections = _borrowed_corrections(network)
     for site in network.summaries:
         own = own_sums(network.request, site, network.summaries[site])
@@ -55,7 +52,7 @@ def site_entries(network: Network, non_contributors: Sequence[NonContributor]) -
         elif site in places:
             entry = _with_own_effect(network, places[site], entry, float(corrections[places[site]]))
         else:
-            entry = structs.replace(entry, family=1, borrowed=like_any)
+            entry = structs.replace(entry, family=1, borrowed=like_others)
         entries.append(entry)
     return tuple(sorted(entries, key=lambda entry: entry.site))
 
@@ -83,7 +80,7 @@ def _borrowed_corrections(network: Network) -> Floats:
     return borrowing.low_rank().times(network.lacking.corrections)
 
 
-def _with_allowances(network: Network, site: str) -> Reading:
+def own_reading(network: Network, site: str) -> Reading:
     """A site's own sums have no evidence of the models' bias, nor of what the outcome's bounds cut."""
     everyone = network.everyone
     further = network.lacking.at_site(site) if network.lacking else Weighed(np.zeros(2))
@@ -92,19 +89,28 @@ def _with_allowances(network: Network, site: str) -> Reading:
     return widened(network.agreement.effects[site].with_bias_of(everyone), lambda _: further)
 
 
+def allowances_at(network: Network, site: str) -> Floats:
+    """Those of a site's borrowed effect, in the outcome's units: its own, or its lenders'."""
+    if site not in network.agreement.places:
+        return network.consensus.allowances
+    own = own_reading(network, site).headline
+    assert own is not None
+    return np.maximum(own.figure().allowances, network.face_value.figure().allowances)
+
+
 def _with_own_effect(network: Network, place: int, entry: Site, correction: float) -> Site:
     agreement = network.agreement
     borrowing = agreement.borrowing
-    reading = _with_allowances(network, entry.site)
+    reading = own_reading(network, entry.site)
     own = reading.headline
     assert borrowing is not None and own is not None
     scale = own.scaling.scale
     expected = float(agreement.expected[place])
 
-    allowance = max(own.allowance, network.face_value.allowance)  # the second is its lenders'
-    variance = borrowing.variance[place] + agreement.baselines.variances[place]
-    reach = with_bias(Z_95, math.sqrt(variance), allowance)
-    borrowed = around((borrowing.effect[place] + expected + correction) * scale, reach * scale)
+    error = math.sqrt(borrowing.variance[place] + agreement.baselines.variances[place])
+    likely = by_chance(borrowing.effect[place] + expected + correction, error, Z_95).times(scale)
+    likely = replace(likely, allowances=allowances_at(network, entry.site))
+    borrowed = likely.spanning(replace(likely, estimate=likely.estimate - correction * scale)).interval()
     near, far = (
         scale * float(with_bias(t_quantile(quantile, own.arms.degrees), own.standard_error, own.allowance))
         for quantile in QUANTILES
@@ -126,12 +132,8 @@ def _with_own_effect(network: Network, place: int, entry: Site, correction: floa
         borrowed=network.possible(_plain(borrowed)),
         attrition=attrition(reading),
         diagnostics=tuple(checks),
-        hazard_ratio=hazard_ratio_in(reading, reading.totals.plan.headline)
-        if network.plan.is_survival
-        else UNSET,
-        rate_ratio=rate_ratio_in(reading, reading.totals.plan.headline)
-        if network.plan.is_survival
-        else UNSET,
+        hazard_ratio=own_ratio(network, reading, Course.hazard_ratio) if network.plan.is_survival else UNSET,
+        rate_ratio=own_ratio(network, reading, Course.rate_ratio) if network.plan.is_survival else UNSET,
     )
 
 
@@ -139,42 +141,40 @@ def _plain(found: Interval) -> Interval:
     return Interval(float(found.estimate), float(found.low), float(found.high))
 
 
-def _like_any(network: Network, quantile: float = 0.975) -> Interval:
+def like_any(network: Network, quantile: float = 0.975) -> Figure:
     """For a site that shows nothing of its own: the network's effect, give or take the spread between sites.
 
     Where too few sites show that spread, it is taken to be as large as the effect.
     """
     agreement = network.agreement
     headline = network.consensus
-    reach = (headline.high - headline.low) / 2
     agreeing = [
         at for at, site in enumerate(agreement.names) if agreement.verdicts.standing[site] != "discordant"
     ]
     if agreement.borrowing is None or len(agreeing) < 2:
-        between = float(t_quantile(quantile, 3.0)) * max(abs(headline.estimate), reach) / 2
+        degrees = 3
+        between = max(abs(headline.estimate), headline.critical * float(total(headline.errors)) / 2) / 2
     else:
         effects = (agreement.borrowing.effect + agreement.expected)[agreeing]
         deviations = effects - total(effects) / len(effects)
         scatter = total(deviations * deviations + agreement.borrowing.variance[agreeing]) / (len(effects) - 1)
-        between = float(t_quantile(quantile, max(len(effects) - 1, 3))) * math.sqrt(
-            scatter * (1 + 1 / len(effects))
-        )
-        between *= network.request.encoding.outcome.scale
-    return network.possible(around(headline.estimate, math.sqrt(reach * reach + between * between)))
+        degrees = max(len(effects) - 1, 3)
+        between = math.sqrt(scatter * (1 + 1 / len(effects))) * network.request.encoding.outcome.scale
+    return independent_sum([headline, by_chance(0.0, between, float(t_quantile(quantile, degrees)))])
 
 
 def transfer(network: Network) -> Transfer:
-    """A site with no effect of its own takes the network's, so it borrows from all by their rows."""
+    """A site with no effect of its own takes the network's, so it borrows from all by their part in that."""
     agreement = network.agreement
     sites = network.sites
-    rows = floats([network.rows_of(site) for site in sites])
-    rows *= [agreement.verdicts.standing[site] != "discordant" for site in sites]
+    sizes = floats([agreement.sizes.in_headline[site] for site in sites])
+    sizes *= [agreement.verdicts.standing[site] != "discordant" for site in sites]
     places = {site: at for at, site in enumerate(sites)}
     with_own = [at for at, site in enumerate(agreement.names) if site in places]
     chosen = [places[agreement.names[at]] for at in with_own]
     left = np.ones((len(sites), 1))
     left[chosen] = 0.0
-    right = (rows / total(rows))[:, None]
+    right = (sizes / total(sizes))[:, None]
     own = np.zeros(len(sites))
     if agreement.borrowing is not None:
         among_own = agreement.borrowing.low_rank()
@@ -184,69 +184,6 @@ def transfer(network: Network) -> Transfer:
         right = np.hstack([right, further[1]])
         own[chosen] = among_own.own[with_own]
     return published(tuple(sites), LowRank(left, right, own))
-
-
-def equal_hospitals(network: Network, entries: Sequence[Site]) -> Interval | None:
-    """The plain mean of the sites' own effects, if all have one. Odd sites count as in the headline."""
-    effects = {entry.site: entry.own for entry in entries if entry.own}
-    if len(effects) < len(network.sites):
-        return None
-
-    def replacing(odd: Sequence[str]) -> Interval:
-        others = [effect for site, effect in effects.items() if site not in odd] or list(effects.values())
-        reaches = floats([(effect.high - effect.low) / 2 for effect in others])
-        mean = total([effect.estimate for effect in others]) / len(others)
-        found = around(mean, math.sqrt(total(reaches * reaches)) / len(others))
-        return (
-            mixed(found, network.implied(odd, np.ones(len(odd))), len(odd) / len(effects)) if odd else found
-        )
-
-    discordant = network.standing("discordant")
-    return reduce(spanning, map(replacing, (discordant, [], discordant + network.standing("outlying"))))
-
-
-def whole_network(
-    network: Network, headline: Interval, entries: Sequence[Site], points: Iterable[ModifierPoint]
-) -> tuple[Range, str]:
-    """The range, and a sentence on what it assumes. No data can check that assumption.
-
-    The missing patients may be of any kind that the modifiers' `points` describe.
-    """
-    missing = sum(entry.expected_rows or 0 for entry in entries)
-    if missing == 0 and unassigned(network.everyone):
-        return Range(headline.low, headline.high), "It is for the patients whose treatment is recorded."
-    if missing == 0:
-        return Range(headline.low, headline.high), "No patients are left out, so it assumes nothing more."
-    if network.request.question.counts_episodes:  # an absent site is known only by its patients
-        missing = round(missing * network.plan.rows_each)
-    share = missing / (missing + float(total(network.everyone.eligible)))
-    like = spanning(_like_any(network, 0.99), headline)
-    for entry in entries:
-        if entry.status == "included" and entry.borrowed:
-            like = spanning(like, around(entry.borrowed.estimate, 0.0))
-    for point in points:
-        like = spanning(like, around(point.effect.estimate, 0.0))
-    like = _at_their_baselines(network, like, entries)
-    found = mixed(headline, like, share)
-    return Range(found.low, found.high), (
-        f"It assumes that the mean effect among the {100 * share:.3g}% of patients at sites that did not "
-        f"contribute is between {like.low:.3g} and {like.high:.3g}, as it would be at a hospital like those "
-        f"that did. If it is outside, the network's effect may be too, by up to {share:.2g} times as much."
-    )
-
-
-def _at_their_baselines(network: Network, like: Interval, entries: Sequence[Site]) -> Interval:
-    """A range for the missing patients' effect. A site that answered has shown its baseline all the same."""
-    missing = [entry for entry in entries if entry.expected_rows]
-    times = np.ones((len(missing), len(Scale)))
-    for row, entry in zip(times, missing, strict=True):
-        summary = network.summaries.get(entry.site)
-        own = own_sums(network.request, entry.site, summary).reading if summary else None
-        if own and own.headline and not is_impossible(own.headline):
-            row[:] = factors_between(own.headline, network.face_value)
-    rows = floats([entry.expected_rows or 0 for entry in missing])
-    ends = matvec(times.T, rows / total(rows))[:, None] * [like.low, like.high]
-    return network.possible(spanning(like, Interval(like.estimate, float(ends.min()), float(ends.max()))))
 
 
 def leaning(centre: float, near: float, far: float, expected: float) -> Interval:
@@ -262,7 +199,8 @@ def leaning(centre: float, near: float, far: float, expected: float) -> Interval
 
 def cut(borrowed: Interval, valid: Interval) -> Interval:
     """`borrowed`, cut to `valid`. It keeps a quarter of each side, so that its estimate stays inside it."""
-    centre, least = borrowed.estimate, (borrowed.high - borrowed.estimate) / 4
+    centre = borrowed.estimate
+    least = min(borrowed.high - centre, centre - borrowed.low) / 4
     low, high = (
         max(borrowed.low, min(valid.low, centre - least)),
         min(borrowed.high, max(valid.high, centre + least)),

@@ -5,18 +5,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
-from numpy.typing import ArrayLike
 
-from fedeffect.combining.estimate.intervals import UPPER_95, with_bias, within
+from fedeffect.combining.estimate.figure import Figure, by_chance, one_sided
+from fedeffect.combining.estimate.intervals import UPPER_95, within
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.ratios import DIFFERENCE, TwoArms
 from fedeffect.exact.maths import Floats, exp, floats, log, logit, t_quantile
 from fedeffect.messages.cohort.encoding import Outcome
 from fedeffect.support.caching import cached_property
-
-_WIDEST_LOG_RATIO = 14.0  # a ratio that is known only to within a factor of a million says nothing
-_LEAST_REACH = 0.25  # of the usual one, so that an interval holds its estimate however biased that is
 
 AS_IT_IS = Outcome()
 UNBIASED = (0.0, 0.0)
@@ -46,17 +43,27 @@ class Contrast:
     def allowance(self) -> float:
         return max(self.allowances)
 
-    def difference(self, quantile: float = UPPER_95) -> Interval:
-        """Each end takes the arms' errors from the ends of their own intervals that lead to it (MOVER)."""
+    @property
+    def unmeasured(self) -> Floats:
+        """The allowances without the imbalance. That is measured, so it moves both ends of an interval."""
+        return np.maximum(self.allowances - one_sided(-self.arms.imbalance), 0.0)
+
+    def figure(self, quantile: float = UPPER_95) -> Figure:
+        """The difference, in the outcome's units.
+
+        Each end takes the arms' errors from the ends of their own intervals that lead to it (MOVER).
+        """
         control, treated = self._errors_at_ends(quantile)
         control = control[::-1]
         covariance = self.arms.covariance
         correlation = covariance[0, 1] / math.sqrt(covariance[0, 0] * covariance[1, 1])
         errors = np.sqrt(control * control + treated * treated - 2 * correlation * control * treated)
-        allowances = floats(self.allowances)
-        ends = _ends(self.estimate, errors, self.arms.degrees, allowances, quantile, self.arms.imbalance)
-        ends[0] += self.correction
-        found = Interval(*(ends * self.scaling.scale).tolist())
+        critical = float(t_quantile(quantile, self.arms.degrees))
+        found = Figure(self.estimate, errors, critical, self.unmeasured, np.full(2, -self.arms.imbalance))
+        return found.corrected(self.correction).times(self.scaling.scale)
+
+    def difference(self, quantile: float = UPPER_95) -> Interval:
+        found = self.figure(quantile).interval()
         return within(found, -1.0, 1.0) if self.is_risk else found
 
     def arm(self, arm: int) -> Interval:
@@ -65,23 +72,23 @@ class Contrast:
         allowances = floats(self.allowances if arm else self.allowances[::-1])
         # The models or the noise may take a risk past its bound, which is no evidence that it is near that.
         values = np.clip(self.arms.values, 0.0, 1.0) if self.is_risk else self.arms.values
-        ends = _ends(float(values[arm]), errors, self.arms.arm_degrees[arm], allowances, UPPER_95)
-        ends[0] += self.correction * DIFFERENCE[arm] / 2
-        found = Interval(*(self.scaling.centre + self.scaling.scale * ends).tolist())
+        value = float(values[arm]) + self.scaling.centre / self.scaling.scale
+        figure = Figure(value, errors, float(t_quantile(UPPER_95, self.arms.arm_degrees[arm])), allowances)
+        found = figure.corrected(self.correction * DIFFERENCE[arm] / 2).times(self.scaling.scale).interval()
         return within(found, 0.0, 1.0) if self.is_risk else found
 
     def log_risk_ratio(self) -> LogRatio | None:
         return self._linked(log, lambda risks: 1 / risks)
 
     def risk_ratio(self, quantile: float = UPPER_95) -> Interval | None:
-        return self.ratio(self.log_risk_ratio(), quantile)
+        return exponentiated(self.log_ratio(self.log_risk_ratio(), quantile))
 
     def odds_ratio(self) -> Interval | None:
         if self.arms.values.max() >= 1:
             return None
-        return self.ratio(self._linked(logit, lambda risks: 1 / (risks * (1 - risks))))
+        return exponentiated(self.log_ratio(self._linked(logit, lambda risks: 1 / (risks * (1 - risks)))))
 
-    def ratio(self, found: LogRatio | None, quantile: float = UPPER_95) -> Interval | None:
+    def log_ratio(self, found: LogRatio | None, quantile: float = UPPER_95) -> Figure | None:
         """Any ratio between these arms, with allowances of as many standard errors as the difference has.
 
         It is None if they could take an arm's risk to nothing.
@@ -91,14 +98,22 @@ class Contrast:
         used = floats(self.allowances) / np.maximum(self.arms.values[::-1], 1e-300)
         if used.max() >= 1:
             return None
-        allowances = floats(self.allowances) / self.standard_error * found.standard_error
-        allowances -= log(1 - used) + used  # what the delta method misses of a large one
-        moves = floats([self.correction, self.arms.imbalance]) / self.standard_error * found.standard_error
-        return exponentiated(found, allowances, quantile, *moves.tolist())
+        slope = self.slope(found)
+        beyond = -log(1 - used) - used  # what the delta method misses of a large allowance
+        figure = replace(
+            unbiased(found, quantile),
+            allowances=self.unmeasured * slope + beyond,
+            centres=np.full(2, -self.arms.imbalance * slope),
+        )
+        return figure.corrected(self.correction * slope)
+
+    def slope(self, found: LogRatio) -> float:
+        """About how far that moves with the difference."""
+        return found.standard_error / self.standard_error
 
     def corrected(self, correction: float, further: Floats) -> "Contrast":
         """With further allowances below and above, which reach at least as far as the correction."""
-        below, above = (self.allowances + np.maximum(further, [-correction, correction])).tolist()
+        below, above = (self.allowances + np.maximum(further, one_sided(correction))).tolist()
         return replace(self, allowances=(below, above), correction=self.correction + correction)
 
     def _errors_at_ends(self, quantile: float) -> Floats:
@@ -128,31 +143,12 @@ class Contrast:
         return LogRatio(treated - control, error, self.arms.degrees)
 
 
-def _ends(
-    estimate: float, error: ArrayLike, degrees: float, allowances: Floats, quantile: float, bias: float = 0.0
-) -> Floats:
-    """The estimate, and its interval's low and high ends.
-
-    The allowances hold any `bias` that has been measured. That is no doubt, so it moves both ends.
-    """
-    moves = floats([bias, -bias])
-    reach = with_bias(t_quantile(quantile, degrees), error, np.maximum(allowances - moves.clip(0.0), 0.0))
-    below, above = np.maximum(reach + moves, reach * _LEAST_REACH).tolist()
-    return floats([estimate, estimate - below, estimate + above])
+def unbiased(found: LogRatio, quantile: float = UPPER_95) -> Figure:
+    return by_chance(found.estimate, found.standard_error, float(t_quantile(quantile, found.degrees)))
 
 
-def exponentiated(
-    found: LogRatio,
-    allowances: ArrayLike = UNBIASED,
-    quantile: float = UPPER_95,
-    correction: float = 0.0,
-    bias: float = 0.0,
-) -> Interval | None:
-    ends = _ends(found.estimate, found.standard_error, found.degrees, floats(allowances), quantile, bias)
-    ends[0] += correction
-    if ends[2] - ends[1] > 2 * _WIDEST_LOG_RATIO:
-        return None
-    return Interval(*exp(ends).tolist())
+def exponentiated(log_ratio: Figure | None) -> Interval | None:
+    return log_ratio.exponentiated() if log_ratio else None
 
 
 def for_all_of(count: int) -> float:

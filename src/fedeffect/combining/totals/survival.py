@@ -9,13 +9,13 @@ from msgspec.structs import astuple
 
 from fedeffect.combining.estimate.intervals import multiplied
 from fedeffect.combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
-from fedeffect.combining.totals.carrying import Figure
+from fedeffect.combining.totals.carrying import Comparison
 from fedeffect.combining.totals.counts import least_shown
 from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import CONTROL, TREATED, TwoArms
 from fedeffect.combining.totals.reading import Reading
-from fedeffect.combining.totals.stating import Contrast, exponentiated
+from fedeffect.combining.totals.stating import Contrast, unbiased
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.exact.monotone import rising_to_last
 from fedeffect.messages.score.plan import CURVE_EDGES, CURVE_POINTS
@@ -32,7 +32,7 @@ def survival(network: Network, headline: Interval) -> Survival | None:
 
     state = network.of_figure
     edges = network.plan.headline.edges
-    earlier: list[Figure] = [partial(_risks, by=edges.index(share)) for share in CURVE_EDGES[:-1]]
+    earlier: list[Comparison] = [partial(_risks, by=edges.index(share)) for share in CURVE_EDGES[:-1]]
 
     def risks(arm: int) -> list[Interval | None]:
         return _rising([state(figure, partial(Contrast.arm, arm=arm)) for figure in [*earlier, _headline]])
@@ -135,9 +135,13 @@ def rates(network: Network, arms: Arms) -> Rates | None:
                 time * time
             )
             logs[arm] = LogRatio(float(log(shown / (time * period))), math.sqrt(variance), _DEGREES)
-        by_arm[arm] = ArmRate(time * period, shown, exponentiated(logs[arm]) if arm in logs else None)
+        by_arm[arm] = ArmRate(
+            time * period, shown, unbiased(logs[arm]).exponentiated() if arm in logs else None
+        )
     ratio = None
     if len(logs) == 2:
         error = math.sqrt(math.fsum(each.standard_error * each.standard_error for each in logs.values()))
-        ratio = exponentiated(LogRatio(logs[TREATED].estimate - logs[CONTROL].estimate, error, _DEGREES))
+        ratio = unbiased(
+            LogRatio(logs[TREATED].estimate - logs[CONTROL].estimate, error, _DEGREES)
+        ).exponentiated()
     return Rates(by_arm[TREATED], by_arm[CONTROL], ratio)

@@ -9,15 +9,16 @@ from fedeffect.combining.estimate.types import Diagnostic, Interval, Omission, S
 from fedeffect.combining.totals.attrition import unassigned
 from fedeffect.combining.totals.limits import bounds_warnings, row_warnings
 from fedeffect.combining.totals.network import Network
+from fedeffect.combining.totals.outcomes import measures_by_part
 from fedeffect.designs.combine import combine_of
-from fedeffect.exact.maths import total
+from fedeffect.exact.maths import Z_95, total
 from fedeffect.study.model import Question
 from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.spelling import some_of
 
 _MOST_NAMED = 8
-_MUCH = 0.2  # of the rows: too many for a part to leave out unremarked
+_MUCH = 0.2  # of the patients: too many for a part to leave out unremarked
 DISCORDANT = (
     "Discordant with the other sites, for like patients: {}. The headline replaces each by what the others "
     "imply for its patients, and its interval also spans face_value, which takes every site as it reports. "
@@ -67,7 +68,7 @@ def _more_noise(network: Network) -> Iterator[str]:
 
 
 def _holds_much(network: Network, sites: Sequence[str]) -> bool:
-    return sum(map(network.rows_of, sites)) > _MUCH * sum(map(network.rows_of, network.sites))
+    return network.share_of(sites) > _MUCH
 
 
 def _unassigned(network: Network) -> Iterator[str]:
@@ -144,12 +145,11 @@ def _disagreement(network: Network, sites: Sequence[Site]) -> Iterator[str]:
 
 def _wide_spread(network: Network) -> float | None:
     """That between sites, if it is over both the effect and twice a usual site's standard error."""
-    borrowing = network.agreement.borrowing
-    if borrowing is None:
+    if (spread := network.agreement.spread) is None:
         return None
     error = median_low(level.standard_error for level in network.agreement.levels)
-    is_wide = borrowing.spread > max(abs(network.face_value.estimate), 2 * error)
-    return borrowing.spread * network.face_value.scaling.scale if is_wide else None
+    is_wide = spread > max(abs(network.face_value.estimate), 2 * error)
+    return spread * network.face_value.scaling.scale if is_wide else None
 
 
 def _lacking(network: Network) -> Iterator[str]:
@@ -163,6 +163,33 @@ def _lacking(network: Network) -> Iterator[str]:
     for check in lacking_check(network):
         if missing.unseen or (check.value or 0.0) > error / 2:
             yield check.sentence
+    if parts := _biased_by_lack(network):
+        yield (
+            f"{_lacked(network)} That may bias {some_of(parts, _MOST_NAMED)} more than chance does. Rely on "
+            "the intervals, which allow for it as far as the other sites can show it."
+        )
+
+
+def _biased_by_lack(network: Network) -> list[str]:
+    """The subgroups and further outcomes whose allowance for it is more than that for chance."""
+    if network.lacking is None:
+        return []
+    return [
+        part
+        for part, measure in measures_by_part(network).items()
+        if (effect := network.everyone.totals.means(measure))
+        and network.lacking.of_measure(measure).allowances.max() > Z_95 * effect.standard_error()
+    ]
+
+
+def _lacked(network: Network) -> str:
+    missing = network.agreement.missing
+    if not missing.unseen:
+        return f"There are few or no values of {_described(network, missing.covariates)}."
+    listed = (
+        f"{site!r} ({', '.join(missing.unseen[site])})" for site in network.sites if site in missing.unseen
+    )
+    return f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}."
 
 
 def lacking_check(network: Network) -> list[Diagnostic]:
@@ -170,19 +197,11 @@ def lacking_check(network: Network) -> list[Diagnostic]:
     if network.lacking is None:
         return []
     missing = network.agreement.missing
-    finding = f"There are few or no values of {_described(network, missing.covariates)}."
-    if missing.unseen:
-        listed = (
-            f"{site!r} ({', '.join(missing.unseen[site])})"
-            for site in network.sites
-            if site in missing.unseen
-        )
-        finding = f"Some sites cannot see all that others adjust for: {some_of(listed, _MOST_NAMED)}."
     weighed = network.lacking.of_measure(network.plan.headline)
     scale = network.face_value.scaling.scale
     allowance = float(weighed.allowances.max()) * scale
     sentence = (
-        f"{finding} By what the other sites show, the estimate is moved by "
+        f"{_lacked(network)} By what the other sites show, the estimate is moved by "
         f"{weighed.correction * scale + 0.0:.2g}, and the interval allows for a bias of {allowance:.2g}."
     )
     if not missing.unseen:

@@ -4,6 +4,7 @@ A site's *level* is its own effect less what is expected for its patients, so a 
 is no disagreement.
 """
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from fedeffect.combining.totals.judging.missing_covariates import MissingCovaria
 from fedeffect.combining.totals.judging.omitted_bias import Foreseen
 from fedeffect.combining.totals.judging.shared_patients import same_patients
 from fedeffect.combining.totals.reading import Reading
+from fedeffect.combining.totals.sizes import Sizes
 from fedeffect.combining.transfer.evidence import EvidenceSums, Flags, median
 from fedeffect.combining.transfer.heterogeneity import division
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
@@ -67,6 +69,10 @@ class Agreement:
             traits={site: its for site, its in self.traits.items() if site not in verdicts.excluded},
             verdicts=verdicts,
         )
+
+    @property
+    def sizes(self) -> Sizes:
+        return self.missing.sizes
 
     @cached_property
     def names(self) -> tuple[str, ...]:
@@ -127,7 +133,7 @@ class Agreement:
         if not levels:
             return []
         estimates, errors, degrees, allowances = floats(levels).T
-        rows = self._rows
+        rows = floats([self.missing.rows[site] for site in self.names])
         variances = errors * errors
         lacking = np.maximum(median(rows * variances) / rows - variances, 0.0)
         degrees = degrees + _BORROWED_DEGREES
@@ -140,10 +146,9 @@ class Agreement:
         kept = ~self._is_odd
         estimates, errors, _, _ = floats(self.levels).reshape(-1, len(Level._fields))[kept].T
         by_policy = floats([self.by_policy.get(site, 0.0) for site in self.names])
-        rows = sum(
-            self.missing.rows[site] for site in self.verdicts.everyone if site not in self.verdicts.excluded
-        )
-        shares = self._rows * self.among(self.by_policy) / max(rows, 1)
+        sizes, verdicts = self.sizes.in_headline, self.verdicts
+        in_all = math.fsum(sizes[site] for site in verdicts.everyone if site not in verdicts.excluded)
+        shares = self._sizes * self.among(self.by_policy) / max(in_all, 1.0)
         effects = estimates + self.expected[kept]
         return allowances_for_swaps(effects, estimates, errors * errors, by_policy[kept], shares[kept])
 
@@ -152,22 +157,25 @@ class Agreement:
         return same_patients(self.traits, self.missing.rows)
 
     def mean_over(self, sites: Collection[str], values: Floats) -> Floats:
-        """Along the last axis, by rows. A site with no effect of its own is taken to have the usual value."""
+        """Along the last axis, by the sites' part in the headline.
+
+        A site with no effect of its own is taken to have the usual value.
+        """
         places = [self.places[site] for site in sites if site in self.places]
-        usual = dot(values, self._rows) / max(float(total(self._rows)), 1.0)
-        excess = dot(values[..., places] - floats(usual)[..., None], self._rows[places])
-        return usual + excess / sum(self.missing.rows[site] for site in sites)
+        usual = dot(values, self._sizes) / max(float(total(self._sizes)), 1.0)
+        excess = dot(values[..., places] - floats(usual)[..., None], self._sizes[places])
+        return usual + excess / math.fsum(self.sizes.in_headline[site] for site in sites)
 
     @cached_property
-    def _rows(self) -> Floats:
-        return floats([self.missing.rows[site] for site in self.names])
+    def _sizes(self) -> Floats:
+        return floats([self.sizes.in_headline[site] for site in self.names])
 
     def expected_outcome(self, sites: Collection[str]) -> float:
         """The mean outcome that the shared models give these sites' patients, midway between the arms."""
         traits = [self.traits[site] for site in sites if site in self.traits]
-        rows = floats([self.missing.rows[each.sites[0]] for each in traits])
+        sizes = floats([self.sizes.in_headline[each.sites[0]] for each in traits])
         means = floats([each.sums["expected outcomes"][0] / patients_read(each) for each in traits])
-        return float(dot(rows, means)) / max(float(total(rows)), 1.0)
+        return float(dot(sizes, means)) / max(float(total(sizes)), 1.0)
 
     def among(self, sites: Collection[str]) -> Flags:
         chosen = set(sites)
@@ -187,6 +195,11 @@ class Agreement:
         sums = _evidence(self.levels, self.own, self.intercept)
         sums.gram[self.among(self.missing.shapeless)] = 0.0
         return borrow(sums, off_support=self.among(self.verdicts.sites("discordant")))
+
+    @property
+    def spread(self) -> float | None:
+        """The standard deviation of the sites' true levels, if there are two to compare."""
+        return self.borrowing.spread if self.borrowing and len(self.names) > 1 else None
 
 
 def _expected(reading: Reading) -> float:

@@ -26,6 +26,7 @@ from fedeffect.combining.totals.judging.reversed_coding import Reversals
 from fedeffect.combining.totals.judging.unlike_effects import sides, unlike_effects
 from fedeffect.combining.totals.judging.unseen_history import Divides
 from fedeffect.combining.totals.own import own_sums
+from fedeffect.combining.totals.sizes import Sizes
 from fedeffect.exact.message import Message
 from fedeffect.messages.pooled import PooledScore
 
@@ -46,8 +47,7 @@ def _judged(request: PooledScore, summaries: tuple[tuple[str, Message], ...]) ->
     reversals = Reversals.of(request.header, sites.traits, len(summaries), sides(sites), in_cluster)
     sites = replace(sites, by_policy=reversals.by_policy)
     sites = sites.given([*reversals.findings, *impossible_risks(sites.effects)])
-    arms = request.plan.headline.population_plan.rows
-    sites = sites.given(sites.missing.findings(sites.verdicts.sites("agreeing"), min(arms) / sum(arms)))
+    sites = sites.given(sites.missing.findings(sites.verdicts.sites("agreeing")))
     findings, has_majority = unlike_effects(sites, reversals.doubts)
     if not has_majority:
         sites = replace(sites, has_majority=False)
@@ -58,11 +58,11 @@ def _unjudged(request: PooledScore, summaries: Mapping[str, Message]) -> Agreeme
     read = {site: own_sums(request, site, summary) for site, summary in summaries.items()}
     traits = {site: its.traits for site, its in read.items() if its.traits.sums}
     effects = {site: its.reading for site, its in read.items() if its.reading}
-    own = {site: its.headline for site, its in effects.items() if its.headline}
+    sizes = Sizes(request, summaries, effects)
     intercept = float(request.features.scales[0]) if request.features else 1.0
 
     def compared(divides: Divides) -> Agreement:
-        missing = MissingCovariates.of(request, summaries, own, divides)
+        missing = MissingCovariates.of(sizes, divides)
         return Agreement(effects, traits, missing, Verdicts(tuple(summaries)), intercept)
 
     # The models may have learned a bias from a scarce column's blanks, which must not explain it away.

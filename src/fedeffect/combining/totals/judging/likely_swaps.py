@@ -10,8 +10,8 @@ from fedeffect.combining.transfer.logspace import shares
 from fedeffect.exact.maths import Floats, floats, log
 
 _PRIOR_ODDS, _LARGE_SHARE = 0.08, 1 / 3
-"""Those of a swap at a site with this share of the rows, or more. They stand for the harm of missing one too,
-so they are high, and fall with the square of a smaller share, be it the site's or its witnesses'."""
+"""Those of a swap at a site with this share of the headline, or more. They stand for the harm of missing one
+too, so they are high, and fall with the square of a smaller share, be it the site's or its witnesses'."""
 _BY_POLICY = -4.0, 1.5  # limits on its log likelihood ratio. Many a sound hospital has a contrary policy
 _UNLIKELY, _LIKELY = 0.1, 0.2
 """An interval allows in full for a swap with the second probability, and in part down to the first."""
@@ -22,7 +22,7 @@ def allowances_for_swaps(
 ) -> Floats:
     """How far below the network's estimate, and how far above it, one with no swapped site may lie.
 
-    `by_policy` is the log likelihood ratio of a swap, from whom each site treats. `share` is of the rows.
+    `by_policy` is the log likelihood ratio of a swap, from whom each site treats. `share` is of the headline.
     """
     if len(effect) < 2:
         return np.zeros(2)

@@ -1,5 +1,6 @@
 """Which covariates each site lacks, and which of those sites are opened apart so that a bias can show."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -11,6 +12,7 @@ from fedeffect.combining.totals.carrying import Scale, baseline, factors
 from fedeffect.combining.totals.judging.findings import Finding
 from fedeffect.combining.totals.judging.omitted_bias import Foreseen, foreseen_biases, unfitted
 from fedeffect.combining.totals.judging.unseen_history import Divides, unseen_history
+from fedeffect.combining.totals.sizes import Sizes
 from fedeffect.combining.totals.stating import Contrast
 from fedeffect.dictionary.lines import add, site_line
 from fedeffect.exact.linalg import matvec
@@ -19,6 +21,7 @@ from fedeffect.exact.message import Message
 from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.gaps import Gap, gaps_of, shares_of
 from fedeffect.messages.pooled import PooledScore
+from fedeffect.messages.score.plan import Measure
 from fedeffect.study.derived import sources
 from fedeffect.study.model import Question
 from fedeffect.study.roles import formulas
@@ -35,6 +38,7 @@ _HARMLESS_SWAY = 4.0
 of a further batch."""
 _SCARCER = 4.0  # times. Shares are sent to within a factor of two, so a smaller ratio may be none
 _FALSE_GAP = 0.02  # a bound on the chance that some scarce column divides the effects by luck
+_TIE = 1e-6
 _MOST_NAMED = 5
 _LEAST_ARM_ROWS = 60  # that a batch must expect, or it may stay under the floor
 
@@ -50,6 +54,7 @@ class MissingCovariates:
     foreseen: dict[str, Foreseen]
     """For each site that lacks either."""
     rows: Mapping[str, int]
+    sizes: Sizes
     off_scale: dict[str, float] = field(default_factory=dict)
     """For each site with modifiers on a scale of its own, how much those modify the effect elsewhere."""
     left_out: frozenset[str] = frozenset()
@@ -58,19 +63,14 @@ class MissingCovariates:
     """The sites that cannot place their patients in every modifier and subgroup as the others do."""
 
     @classmethod
-    def of(
-        cls,
-        request: PooledScore,
-        summaries: Mapping[str, Message],
-        own: Mapping[str, Contrast],
-        divides: Divides,
-    ) -> "MissingCovariates":
-        """`own` has the effect of each site that gives one."""
+    def of(cls, sizes: Sizes, divides: Divides) -> "MissingCovariates":
+        request, summaries = sizes.request, sizes.summaries
+        own = {site: its.headline for site, its in sizes.own.items()}
         rows = {site: int(summary.arrays["rows"][0]) for site, summary in summaries.items()}
         unknown = Foreseen(0.0, _UNSEEN_SWAY * USUAL_SHARE * request.plan.outcomes[0].spread, _UNSEEN_SWAY)
         if not request.question.intake.is_mapped:  # a measurement that its tables lack was never made
             unseen = unseen_history(request, summaries, divides)
-            return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows)
+            return cls({}, {}, unseen, dict.fromkeys(unseen, unknown), rows, sizes)
         filled = floats([shares_of(summary.arrays["filled"]) for summary in summaries.values()])
         covariates = {}
         unmeasured = {}
@@ -102,16 +102,18 @@ class MissingCovariates:
             for site, gap in covariates.items()
             if all("left out" in _notes(request, site, at) for at in gap)
         )
-        return cls(covariates, unmeasured, {}, foreseen, rows, off_scale, left_out, frozenset(shapeless))
+        return cls(
+            covariates, unmeasured, {}, foreseen, rows, sizes, off_scale, left_out, frozenset(shapeless)
+        )
 
-    def over(self, sites: Collection[str]) -> Foreseen:
-        """The mean over these sites' rows."""
-        lacking = [site for site in sites if site in self.foreseen]
+    def over(self, sites: Collection[str], measure: Measure | None = None) -> Foreseen:
+        """The mean over these sites' part of a measure, or of the headline."""
+        sizes = self.sizes.of(measure) if measure else self.sizes.in_headline
+        lacking = [site for site in sites if site in self.foreseen and sizes[site]]
         if not lacking:
             return Foreseen()
-        rows = floats([self.rows[site] for site in lacking])
-        each = floats([self.foreseen[site] for site in lacking])
-        return Foreseen(*(matvec(each.T, rows) / sum(self.rows[site] for site in sites)).tolist())
+        shares = floats([sizes[site] for site in lacking]) / math.fsum(sizes[site] for site in sites)
+        return Foreseen(*matvec(floats([self.foreseen[site] for site in lacking]).T, shares).tolist())
 
     def outranked_by(self, site: str) -> list[set[str]]:
         """For each thing that this site adjusts for and others cannot, those others."""
@@ -134,22 +136,34 @@ class MissingCovariates:
             f"column at this site. If nobody there knows it, {lines}."
         )
 
-    def findings(self, sites: Collection[str], smaller_arm: float) -> list[Finding]:
+    def findings(self, sites: Collection[str]) -> list[Finding]:
         """The sites that may be the most biased: above the cut that best separates them from the rest."""
-        most = {site: self.foreseen[site].most if site in self.foreseen else 0.0 for site in sites}
+        if len(sites) < 2 or self._is_harmless(sites):
+            return []
+        # What leaves the main outcome alone may still confound another.
+        most = {site: (its := self.over([site])).most + _TIE * its.sway for site in sites}
         ranked = sorted(sites, key=lambda site: (-most[site], site))
         values = floats([most[site] for site in ranked])
-        rows = floats([self.rows[site] for site in ranked])
-        if len(ranked) < 2 or self.over(sites).sway * np.sqrt(total(rows)) < _HARMLESS_SWAY:
-            return []
-        above = np.add.accumulate(rows)[:-1]
-        below = total(rows) - above
-        excess = np.add.accumulate(rows * (values - total(rows * values) / total(rows)))[:-1]
-        is_allowed = (np.diff(values) < 0) & (np.minimum(above, below) * smaller_arm >= _LEAST_ARM_ROWS)
+        sizes = floats([self.sizes.in_headline[site] for site in ranked])
+        above = np.add.accumulate(sizes)[:-1]
+        below = total(sizes) - above
+        excess = np.add.accumulate(sizes * (values - total(sizes * values) / total(sizes)))[:-1]
+        arms = np.add.accumulate(floats([self.sizes.arms[site] for site in ranked]))
+        smallest_arm = np.minimum(arms[:-1], arms[-1] - arms[:-1]).min(axis=1)
+        is_allowed = (np.diff(values) < 0) & (smallest_arm >= _LEAST_ARM_ROWS)
         if not is_allowed.any():
             return []
         cut = int(np.argmax(is_allowed * excess * excess / (above * below))) + 1
         return [Finding(site, "lacks covariates") for site in ranked[:cut]]
+
+    def _is_harmless(self, sites: Collection[str]) -> bool:
+        """Whether what these sites lack sways treatment too little to matter to any measure."""
+        return not self.foreseen or all(
+            self.over(sites, each).sway * math.sqrt(math.fsum(map(self.sizes.of(each).__getitem__, sites)))
+            < _HARMLESS_SWAY
+            for each in self.sizes.request.plan.measures()
+            if not each.is_restated
+        )
 
 
 def _with_partial_gaps(sites: Sequence[str], filled: Floats, divides: Divides) -> list[Gap]:

@@ -3,6 +3,7 @@
 Their fingerprints then differ by the noise alone. Such sites stay in, and variances count each patient once.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -52,10 +53,10 @@ def copies(figures: Floats, sampling: Floats, noise: Floats, rows: Floats) -> li
     return groups
 
 
-def inflation(groups: Sequence[Sequence[str]], rows: Mapping[str, int]) -> float:
-    """How many times larger a variance over the sites in `rows` is, than if they shared no patient."""
-    repeated = 0
+def inflation(groups: Sequence[Sequence[str]], variances: Mapping[str, float]) -> float:
+    """How many times larger a variance with these parts is, than if their sites shared no patient."""
+    repeated = 0.0
     for group in groups:
-        sizes = [rows[site] for site in group if site in rows]
-        repeated += sum(sizes) * (len(sizes) - 1)
-    return 1 + repeated / max(sum(rows.values()), 1)
+        parts = [variances[site] for site in group if variances.get(site)]
+        repeated += math.fsum(parts) * (len(parts) - 1)
+    return 1 + repeated / math.fsum(variances.values()) if repeated else 1.0

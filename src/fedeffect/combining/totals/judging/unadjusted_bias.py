@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedeffect.combining.totals.carrying import Figure, Scale, factors_between
+from fedeffect.combining.totals.carrying import Comparison, Scale, factors_between
 from fedeffect.combining.totals.figures import once_for_measure
 from fedeffect.combining.totals.judging.agreement import Agreement
 from fedeffect.combining.totals.judging.findings import Finding
@@ -38,6 +38,9 @@ _UNSHARED = 0.7
 _IN_FULL = 0.35
 """An interval allows in full for a kind of bias that has this probability, and in part for a less likely
 one."""
+_UNCHECKED = 2.0
+"""Times the usual doubt, for an outcome that only the unadjusted sites record. Nothing could show a larger
+bias there, so the interval allows for a covariate that explains about half of its standard deviation."""
 _MOST_LEARNED = 2.0  # times the part of a bias that is left in the gap
 _LIKELY, _WORTH_LEAVING = 2 / 3, 40.0
 """Sites are set aside if they are likely to be biased, and the odds of that, times the square of the standard
@@ -112,25 +115,21 @@ class UnadjustedBias:
     def of_measure(self) -> Callable[[Measure], Weighed]:
         return once_for_measure(self._of_measure)
 
-    def of_figure(self, figure: Figure, spread: float) -> Weighed:
-        """For a figure of some outcome that has no shared model, and has this standard deviation.
+    def of_figure(self, figure: Comparison, measure: Measure) -> Weighed:
+        """For a figure of this measure's patients, of which no shared model foresees the bias.
 
         What the unadjusted sites' baseline could explain of its gap is allowed for, but not corrected.
         """
         both, unadjusted, adjusted = map(figure, (self.both, self.unadjusted, self.adjusted))
-        most = self._foreseen.sway * USUAL_SHARE * spread
+        sway, shared = (self._foreseen_in(each, measure).sway for each in (self.both, self.adjusted))
+        most = sway * USUAL_SHARE * measure.outcome_plan.spread
         if unadjusted is None or adjusted is None:
-            return _for(both, _Gap(), 0.0, most, self._prior)
+            return _for(both, _Gap(), 0.0, most * (_UNCHECKED if unadjusted else 1.0), self._prior)
         variance = float(total(np.square([unadjusted.standard_error, adjusted.standard_error])))
         gaps = unadjusted.estimate - factors_between(unadjusted, adjusted) * adjusted.estimate
+        in_network = _in_network(unadjusted, adjusted, shared, sway)
         whole, unexplained = (
-            _for(
-                both,
-                _Gap(float(gap), 0.0, variance).times(self._in_network(unadjusted, adjusted)),
-                0.0,
-                most,
-                self._prior,
-            )
+            _for(both, _Gap(float(gap), 0.0, variance).times(in_network), 0.0, most, self._prior)
             for gap in (gaps[Scale.DIFFERENCE], np.clip(0.0, gaps.min(), gaps.max()))
         )
         return replace(whole, correction=unexplained.correction)
@@ -165,10 +164,12 @@ class UnadjustedBias:
         return self._prior_at([site for site in _sites(self.both) if site in self.agreement.missing.foreseen])
 
     def _prior_at(self, sites: Sequence[str]) -> Floats:
-        """By the share of these sites' rows for which the columns are declared to be left out."""
+        """By the share of these sites' patients for whom the columns are declared to be left out."""
         missing = self.agreement.missing
-        declared = sum(missing.rows[site] for site in sites if site in missing.left_out)
-        return _PRIOR + (_IF_LEFT_OUT - _PRIOR) * declared / max(sum(missing.rows[site] for site in sites), 1)
+        share = missing.sizes.share(
+            missing.left_out.intersection(sites), sites, self.both.totals.plan.headline
+        )
+        return _PRIOR + (_IF_LEFT_OUT - _PRIOR) * share
 
     def at_site(self, site: str) -> Weighed:
         """For a site's own effect. Its doctors may have known what those at other sites did not."""
@@ -201,13 +202,17 @@ class UnadjustedBias:
         """The most bias that the adjusted sites have too."""
         return self.agreement.missing.over(_sites(self.adjusted)).most
 
+    def _foreseen_in(self, reading: Reading, measure: Measure) -> Foreseen:
+        opened = reading.totals.part(f"means {measure.name}")
+        return self.agreement.missing.over(sorted(opened.sites) if opened else (), measure)
+
     def _of_measure(self, measure: Measure) -> Weighed:
         figure = partial(Reading.while_followed, measure=measure)
         if measure.outcome:  # no model tells how much of its gap is the sites' mix of patients
-            return replace(self.of_figure(figure, measure.outcome_plan.spread), correction=0.0)
-        foreseen = self._foreseen
-        # A subgroup may hold all of it.
-        most = foreseen.most * math.sqrt(
+            return replace(self.of_figure(figure, measure), correction=0.0)
+        foreseen, shared = (self._foreseen_in(each, measure) for each in (self.both, self.adjusted))
+        # What they lack may matter in a subgroup alone.
+        if_alone = self._foreseen.most * math.sqrt(
             sum(measure.plan.headline.population_plan.rows) / sum(measure.population_plan.rows)
         )
         unadjusted, adjusted = (
@@ -215,14 +220,9 @@ class UnadjustedBias:
         )
         gap = _Gap()
         if unadjusted and adjusted:
-            gap = self._gap(_sites(self.unadjusted), unadjusted, adjusted).times(
-                self._in_network(unadjusted, adjusted)
-            )
-        return _for(figure(self.both), gap, foreseen.bias, most, self._prior)
-
-    def _in_network(self, unadjusted: Contrast, adjusted: Contrast) -> float:
-        """The network's bias for each unit of the gap, which misses what the adjusted sites share."""
-        return _share(unadjusted, adjusted) / max(1 - self._shared / max(self._foreseen.most, 1e-100), 0.01)
+            in_network = _in_network(unadjusted, adjusted, shared.most, foreseen.most)
+            gap = self._gap(_sites(self.unadjusted), unadjusted, adjusted).times(in_network)
+        return _for(figure(self.both), gap, foreseen.bias, max(foreseen.most, if_alone), self._prior)
 
     @cached_property
     def _headlines(self) -> list[Contrast | None]:
@@ -268,8 +268,8 @@ class UnadjustedBias:
         )
 
     def _concentration(self, sites: Sequence[str]) -> float:
-        rows = floats([self.agreement.missing.rows[site] for site in sites])
-        return float(total(np.square(rows / total(rows))))
+        sizes = floats([self.agreement.sizes.in_headline[site] for site in sites])
+        return float(total(np.square(sizes / total(sizes))))
 
     @cached_property
     def _between(self) -> float:
@@ -285,6 +285,11 @@ class UnadjustedBias:
 
 def _for(effect: Contrast | None, gap: _Gap, bias: float, most: float, prior: Floats) -> Weighed:
     return weighed(*gap, effect.standard_error, bias, most, prior) if effect else Weighed(np.zeros(2))
+
+
+def _in_network(unadjusted: Contrast, adjusted: Contrast, shared: float, in_all: float) -> float:
+    """The network's bias for each unit of the gap, which misses what the adjusted sites share of it."""
+    return _share(unadjusted, adjusted) / max(1 - shared / max(in_all, 1e-100), 0.01)
 
 
 def _share(unadjusted: Contrast, adjusted: Contrast) -> float:
