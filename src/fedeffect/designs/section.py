@@ -1,6 +1,6 @@
 """A design's section of the study file, and what the rest of a study must know of the design."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, ClassVar
 
 from msgspec import Struct
@@ -46,6 +46,10 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     def normalised(self, study: "Study") -> "Study":
         """With names as tables hold them, and with the keys that the design implies."""
+        return study
+
+    def with_columns_renamed(self, study: "Study", names: Mapping[str, str]) -> "Study":
+        """With these names in place of its `columns`."""
         return study
 
     def faults(self, study: "Study") -> Iterator[str]:

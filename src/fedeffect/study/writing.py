@@ -39,7 +39,7 @@ def unlowered(study: Study) -> Study:
     assert study.cohort
     criteria = [renamed(term, names) for term in and_terms(study.cohort) if term not in columns.RULES]
     return structs.replace(
-        study,
+        study.design.with_columns_renamed(study, names),
         new_users=study.new_users and structs.replace(study.new_users, labelled=msgspec.UNSET),
         entry=study.entry and structs.replace(study.entry, labelled=msgspec.UNSET),
         cohort=" AND ".join(criteria) or None,

@@ -23,6 +23,7 @@ from fedeffect.messages.protocol import Limits, NotEstimable
 from fedeffect.study.conditions import Mask, Truth
 from fedeffect.study.grammar import and_terms, parse_condition
 from fedeffect.study.model import LARGEST_OUTCOME, FollowUp, OnTreatment, Question
+from fedeffect.study.omop.columns import DAY_0
 from fedeffect.study.table import Labels, Table, Values, read_columns, to_precision, whole_patients
 
 _LEADING_ROWS = 1 << 14  # a uniform sample, which shows how a column of times is rounded
@@ -167,22 +168,26 @@ def in_cohort(question: Question, table: Table, start: int, stop: int) -> Mask:
     if not question.rows_per_patient or start >= min(stop, table.rows):
         return eligible(start, stop)
     first, last = whole_patients(table, start, stop)
-    sampled = sampled_rows(eligible(first, last), table.keys(first, last), question.rows_per_patient)
+    sampled = sampled_rows(eligible(first, last), table, (first, last), question.rows_per_patient)
     return sampled[start - first : stop - first]
 
 
-def sampled_rows(eligible: Mask, keys: Keys, most: int) -> Mask:
-    """At most so many of each patient's eligible rows, evenly spaced from a random start.
+def sampled_rows(eligible: Mask, table: Table, span: blocks.Span, most: int) -> Mask:
+    """At most so many of each patient's eligible rows in that span of the table.
 
-    Her like rows lie together, so the leading ones would not be a fair sample.
+    Dated episodes are her earliest, since her outcomes decide how many later ones she has. Other rows are
+    evenly spaced from a random start: her like rows lie together, so the leading ones are no fair sample.
     """
-    rows = np.flatnonzero(eligible)
+    rows, keys = np.flatnonzero(eligible), table.keys(*span)
     starts = np.flatnonzero(first_rows(keys[rows]))
     counts = np.diff(starts, append=len(rows))
     count, rank = counts.repeat(counts), np.arange(len(rows)) - starts.repeat(counts)
-    offset = (mix(keys[rows], hash64("rows per patient")) % count.astype(np.uint64)).astype(np.int64)
     sampled = np.zeros(len(eligible), bool)
-    sampled[rows] = (rank * most + offset) % count < most
+    if DAY_0 in table.kinds:
+        sampled[rows[np.lexsort((numbers(table, DAY_0, *span)[rows], keys[rows]))]] = rank < most
+    else:
+        offset = (mix(keys[rows], hash64("rows per patient")) % count.astype(np.uint64)).astype(np.int64)
+        sampled[rows] = (rank * most + offset) % count < most
     return sampled
 
 

@@ -13,6 +13,7 @@ from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.derived import behind
 from fedeffect.study.formulas import spelt
 from fedeffect.study.model import Question
+from fedeffect.study.omop.columns import DAY_0
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import every_test, formulas, reads
 from fedeffect.study.table import Table, Values
@@ -51,6 +52,7 @@ class WithBlanks(CachedTable):
         super().__init__(table, table_cache)
         self._present = {name: kind for name, kind in table.kinds.items() if name not in self.miscoded}
         self.kinds = {column: self._present.get(column, "blank") for _, column in reads(question)}
+        self.kinds |= {name: kind for name, kind in self._present.items() if name == DAY_0}
         for role, column in reads(modelled(question)):
             if role not in OPTIONAL and column not in self._present:
                 raise NotEstimable(

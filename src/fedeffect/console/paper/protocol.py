@@ -54,7 +54,8 @@ def _sentences(study: Study) -> Iterator[tuple[str, str]]:
         if stated := study.bounds_of(name):
             yield "Outcomes", f"Values of {name} are {bounds(*stated)}."
     if study.rows_per_patient:
-        yield "Eligibility", f"We keep {row_limit(study.rows_per_patient)}, at random."
+        which = "the earliest" if study.is_omop else "at random"
+        yield "Eligibility", f"We keep {row_limit(study.rows_per_patient)}, {which}."
     if study.negative_controls:
         yield "Outcomes", f"Negative controls: {', '.join(study.negative_controls)}."
     if study.modifiers:

@@ -14,6 +14,7 @@ from collections.abc import Collection, Iterable, Mapping
 from msgspec.structs import replace
 
 from fedeffect.data.omop import cdm, near
+from fedeffect.data.omop.courses import find_courses
 from fedeffect.data.omop.ends import HAS_END, LAST_DAYS, check_ends, doubtful_ends
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.episodes import EPISODE, SiteScope, site_scope
@@ -46,6 +47,7 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
             place SMALLINT, person BIGINT, concept BIGINT, day INTEGER, last_day BIGINT, domain UTINYINT,
             value FLOAT, unit BIGINT, position UTINYINT
         );
+        CREATE TEMP TABLE courses AS FROM matches;
         CREATE TEMP TABLE doubts (
             place SMALLINT, person BIGINT, day INTEGER, last_day BIGINT, reason ENUM ({reasons}),
             is_missed BOOLEAN, example BIGINT
@@ -197,6 +199,7 @@ def _miss_posthumous(engine: Engine, tables: Tables, is_outcome: str) -> None:
 def refine(engine: Engine, scope: SiteScope, design: Design, names: Collection[str]) -> None:
     for name in design.definitions.ordered:
         if name in names and not design.concepts[name].is_plain:
+            find_courses(engine, scope, design, name)
             _refine(engine, scope, design, name)
 
 

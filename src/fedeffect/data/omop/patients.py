@@ -15,6 +15,7 @@ from msgspec import UNSET
 from numpy.typing import NDArray
 
 from fedeffect.data.omop import cdm
+from fedeffect.data.omop.courses import end_treatment
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.interruptions import Interruptions, note_outages
 from fedeffect.data.omop.manifest import AT_DISCHARGE, Access
@@ -28,9 +29,8 @@ from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.exact.random import Keys, mix
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.omop import columns
-from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
-from fedeffect.study.omop.sections import EPOCH, OnTreatment
+from fedeffect.study.omop.sections import EPOCH
 
 _LEAST_LOOKBACK = 365  # days before day 0 in which outages are sought
 IS_AGE = "age BETWEEN 0 AND CASE WHEN born IN (1899, 1900) THEN 100 ELSE 115 END"
@@ -67,6 +67,8 @@ def find_patients(
     found[columns.IN_PERIOD] = (first <= found["day0"]) & (found["day0"] <= last)
     if design.index.study_period:
         found[columns.STUDY_DAY] = found["day0"] - first
+    if design.takes_all_episodes:
+        found[columns.DAY_0] = found["day0"]
     is_stay = found[columns.STAYED] if columns.STAYED in design.rules else found.pop(columns.STAYED)
     rows = np.flatnonzero(
         found[columns.ONE_DRUG] & found[columns.OBSERVED] & found[columns.IN_PERIOD] & is_stay
@@ -98,7 +100,7 @@ def _placed(engine: Engine, design: Design, kinds: Kinds | None) -> tuple[Keys, 
     else:
         _start_new_users(engine, design)
     find_discharges(engine, design, kinds)
-    _end_treatment(engine, design.new_users.on_treatment if design.new_users else None)
+    end_treatment(engine, design)
     found = _followed(engine, design)
     engine.run("DROP TABLE exposures; DROP TABLE ends")
     return _in_order(found)
@@ -167,8 +169,7 @@ def _start_new_users(engine: Engine, design: Design) -> None:
         """CREATE TEMP TABLE starts AS SELECT person, least(target, comparator) AS day0,
             target IS DISTINCT FROM comparator AS is_one_drug,
             CASE WHEN is_one_drug THEN target IS NOT DISTINCT FROM day0 END AS treated,
-            CASE WHEN treated AND $landmark > 0 THEN 0 END AS treated_on,
-            CASE WHEN treated THEN comparator ELSE target END AS switched
+            CASE WHEN treated AND $landmark > 0 THEN 0 END AS treated_on
         FROM (
             SELECT person, min(day) FILTER (is_first) AS target, min(day) FILTER (NOT is_first) AS comparator
             FROM exposures GROUP BY person
@@ -188,23 +189,6 @@ def _start_at_entry(engine: Engine, design: Design) -> None:
             ON given.person = entries.person AND day - day0 BETWEEN 0 AND $landmark
         GROUP BY entries.person, day0""",
         landmark=design.last_start,
-    )
-
-
-def _end_treatment(engine: Engine, rule: OnTreatment | None) -> None:
-    """The last day on treatment. An outcome on the day of a switch counts, since it may be the reason."""
-    if rule is None:
-        engine.run("CREATE TEMP TABLE ends (person BIGINT, stopped BIGINT)")
-        return
-    own = """SELECT person, day AS first_day, last_day FROM exposures JOIN starts USING (person)
-        WHERE is_first = treated"""
-    engine.run(
-        f"""CREATE TEMP TABLE ends AS
-        SELECT person, least(last_day + $lag, CASE WHEN $censors THEN switched END) AS stopped
-        FROM ({merged(own, "$gap")}) JOIN starts USING (person) WHERE first_day = day0""",
-        gap=rule.gap_days,
-        lag=rule.lag_days,
-        censors=rule.censor_at_switch,
     )
 
 

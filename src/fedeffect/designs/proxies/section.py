@@ -1,6 +1,6 @@
 """The section [proxies]."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, ClassVar
 
 from msgspec.structs import replace
@@ -32,6 +32,12 @@ class Proxies(Section, frozen=True, kw_only=True):
         from fedeffect.study.table import fold  # it loads NumPy, which most commands do without
 
         treatment, outcome = (tuple(map(fold, side)) for side in (self.treatment, self.outcome))
+        return replace(study, proxies=Proxies(treatment=treatment, outcome=outcome))
+
+    def with_columns_renamed(self, study: "Study", names: Mapping[str, str]) -> "Study":
+        treatment, outcome = (
+            tuple(names.get(each, each) for each in side) for side in (self.treatment, self.outcome)
+        )
         return replace(study, proxies=Proxies(treatment=treatment, outcome=outcome))
 
     def faults(self, study: "Study") -> Iterator[str]:

@@ -81,7 +81,9 @@ class Reader:
                 checkpoints.check()
                 rows = _within(holds := influence(group.derived, "").holds, group.within, len(keys))
                 if by_row and group.most_rows and group.within[: len(group.cohort)] == group.cohort:
-                    rows &= sampled_rows(_within(holds, group.cohort, len(keys)), keys, group.most_rows)
+                    rows &= sampled_rows(
+                        _within(holds, group.cohort, len(keys)), table, span, group.most_rows
+                    )
                 patients[at] += np.count_nonzero(by_patient(rows, firsts))
                 counted[at] += np.count_nonzero(rows) if by_row else 0
                 own = influence(group.derived, column.name)

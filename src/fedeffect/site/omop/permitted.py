@@ -9,6 +9,7 @@ from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.exact.random import Keys
 from fedeffect.study.conditions import ColumnMismatch
 from fedeffect.study.model import Question
+from fedeffect.study.omop import columns
 from fedeffect.study.omop.events import Choices, Events
 from fedeffect.study.other_outcomes import modelled
 from fedeffect.study.roles import uses
@@ -35,6 +36,7 @@ class PermittedCohort:
         self.history = cohort.history
         self.provenance = cohort.provenance
         named = {*(column for _, column in uses(question)), *cohort.measurements()}
+        named.update([columns.DAY_0] if question.rows_per_patient else ())
         self.kinds = {column: kind for column, kind in cohort.kinds.items() if column in named}
 
     def keys(self, start: int, stop: int) -> Keys:

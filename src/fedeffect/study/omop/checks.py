@@ -6,35 +6,19 @@ from msgspec.structs import replace
 from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.model import Question, Study, StudyError
 from fedeffect.study.omop import charlson, columns
-from fedeffect.study.omop.design import Design, design_of
-from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback
+from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.looking_ahead import check_days_read
 from fedeffect.study.roles import uses
 from fedeffect.study.spelling import unknown
-
-_AT_BASELINE = ("cohort", "covariate", "modifier", "subgroup")
 
 
 def check_design_columns(question: Question) -> None:
     design = design_of(question)
-    later = {*columns.AFTER_DAY_0, *design.outcomes, *map(columns.days_to, design.outcomes)}
-    later.update(design.measures or ())
-    flagged = {design.flag(name): name for name in design.named}
-    earlier = {*design.demographics, *flagged, *design.lookbacks}
+    check_days_read(question, design)
+    earlier = {*design.demographics, *map(design.flag, design.named), *design.lookbacks}
     earlier |= {column for _, column in uses(question) if columns.measured(column)}
-    known = later | earlier | {*design.rules}
+    known = design.later_columns | earlier | {*design.rules}
     for role, column in uses(question):
-        if column in later and role in _AT_BASELINE:
-            raise StudyError(
-                f"{column!r} is known only after day 0, so it cannot be used in the role {role!r}. Patients "
-                "whose follow-up is short are censored, and need no rule."
-            )
-        if column not in later and (column in flagged or column in design.lookbacks):
-            lookback = design.lookbacks.get(column) or Lookback(concepts=flagged[column])
-            if check_known_by_landmark(design, lookback.concepts, lookback.days[1]) > 0 and role != "cohort":
-                raise StudyError(
-                    f"{column!r} looks past day 0, so the treatment may have changed it. It can be used in "
-                    f"`cohort`, but not in the role {role!r}."
-                )
         if column == columns.CARE_SITE and column in design.labelled and role not in ("covariate", "cluster"):
             raise StudyError(
                 f"Each hospital has its own ids for {column!r}, so it can only be a covariate or the cluster."
@@ -52,26 +36,6 @@ def check_design_columns(question: Question) -> None:
     for name in design.labelled:
         catalog[name] = [Offer("text", tuple(columns.GROUPS.get(name, ())), complete=name in columns.GROUPS)]
     check_columns(question, catalog)
-
-
-def check_known_by_landmark(design: Design, name: str, start: int) -> int:
-    """Gives the last day that is read to tell whether an episode of that set starts by the day `start`."""
-    ahead = design.definitions.days_ahead(name)
-    if ahead and start + ahead > design.landmark:
-        reach, remedy = f"day {start + ahead}", f"Set `landmark_days` to {start + ahead} or more"
-        if ahead >= LONGEST_DAYS:
-            reach, remedy = (
-                "any later day",
-                "No landmark reaches so far. Limit its windows, or use it as an outcome",
-            )
-        if design.grace:
-            remedy = "With `grace_days`, it must look at no later day. Limit its windows"
-        raise StudyError(
-            f"The concept set {name!r} looks at {reach}. Only what is known by day {design.landmark} may "
-            "choose or describe patients, or else the treatment and survival would decide who is studied. "
-            f"{remedy}."
-        )
-    return start + ahead
 
 
 def unused_sets(question: Question) -> list[str]:

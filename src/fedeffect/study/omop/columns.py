@@ -27,6 +27,8 @@ DIED = "died"
 AFTER_DAY_0 = (TREATED, DAYS_TO_TREATMENT, DAYS_AT_RISK, DIED)
 CHOICES = ("last choice", "discharge day", "ending in grace")
 """Of a grace period, as `events.Choices` has them. No study can name them."""
+DAY_0 = "date of day 0"
+"""It orders a patient's rows, where every episode is one. No study can name it."""
 
 ONE_DRUG = "one_drug_on_day_0"
 OBSERVED = "prior_observation"

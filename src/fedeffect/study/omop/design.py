@@ -190,6 +190,12 @@ class Design(Struct, frozen=True, dict=True):
         }
         return tuple(rule for rule in columns.RULES if applies.get(rule, True))
 
+    @cached_property
+    def later_columns(self) -> set[str]:
+        """Those that are known only after day 0."""
+        timed = map(columns.days_to, self.outcomes)
+        return {*columns.AFTER_DAY_0, *self.outcomes, *timed, *(self.measures or ())}
+
     def places(self, names: Iterable[str]) -> list[int]:
         """The numbers by which queries know these concept sets, in rising order."""
         wanted = set(names)

@@ -17,7 +17,6 @@ from fedeffect.study.model import IDENTIFIER, FollowUp, Study, StudyError
 from fedeffect.study.omop import columns, measures
 from fedeffect.study.omop.atlas import parse_export
 from fedeffect.study.omop.charlson import with_charlson
-from fedeffect.study.omop.checks import check_known_by_landmark
 from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design, design_of, outcomes_of
 from fedeffect.study.omop.domains import PARTICULARS
@@ -130,7 +129,7 @@ def lowered(study: Study) -> Study:
             follow_up, times=times or UNSET, origin="discharge" if design.from_discharge else UNSET
         )
     return replace(
-        study,
+        study.design.with_columns_renamed(study, flags),
         follow_up=follow_up,
         cohort=_with_rules(design, study.cohort and renamed(study.cohort, flags)),
         covariates=tuple(dict.fromkeys(covariates)),
@@ -145,9 +144,9 @@ def _with_columns_read(study: Study) -> Study:
     be adjusted for as history."""
     summed_up = (study.lookbacks or {}) | (study.measures or {})
     read = sources((name for _, name in study.design.columns), formulas(study))
-    sets = {summed_up[name].concepts if name in summed_up else name for name in read} & {
-        *(study.concepts or ())
-    }
+    behind = {column: name for name in study.concepts or () for column in (columns.prior(name), name)}
+    behind |= {name: each.concepts for name, each in summed_up.items()}
+    sets = {behind[name] for name in read if name in behind}.intersection(study.concepts or ())
     index = study.new_users or study.entry
     assert index
     excluded = tuple(sorted(sets.union(index.excluded_covariates or ()))) or UNSET
@@ -282,8 +281,6 @@ def _check_concepts(design: Design) -> None:
     for name in (*design.arms, *design.censoring, *settings):
         if design.definitions.holds_deaths(name):
             raise StudyError(f"The concept set {name!r} holds death, so it can only be an outcome.")
-    for name in design.arms:
-        check_known_by_landmark(design, name, 0)
 
 
 def _check_index(design: Design) -> None:
@@ -301,7 +298,7 @@ def _check_index(design: Design) -> None:
     if not 1 <= len(design.baseline) <= most:
         raise StudyError(f"`covariate_days` must have 1 to {most} windows.")
     for window in design.baseline:
-        _check_window("`covariate_days`", window.days, 0)
+        _check_window("`covariate_days`", window.days)
     if index.study_period and index.study_period[0] > index.study_period[1]:
         raise StudyError("`study_period` must give its first date, and then its last.")
     if design.landmark >= design.horizon and not design.from_discharge:
@@ -330,15 +327,10 @@ def _listed(design: Design, name: str) -> list[object]:
     return [set(each) if isinstance(each, tuple) else each for each in astuple(concepts)]
 
 
-def _check_window(where: str, window: Window, time_zero: int) -> None:
+def _check_window(where: str, window: Window) -> None:
     first, last = window
     if first > last:
         raise StudyError(f"{where} has the window [{first}, {last}]. Write the earlier day first.")
-    if last > time_zero:
-        raise StudyError(
-            f"{where} looks at day {last}. Only what is known by day {time_zero} may choose or describe "
-            "patients, or else the treatment and survival would decide who is studied."
-        )
 
 
 def _check_lookbacks(design: Design) -> None:
@@ -347,8 +339,7 @@ def _check_lookbacks(design: Design) -> None:
     for name, lookback in design.lookbacks.items():
         kind = "measure" if name in (design.measures or ()) else "lookback"
         if kind == "lookback":
-            _check_window(f"The lookback {name!r}", lookback.days, design.landmark)
-            check_known_by_landmark(design, lookback.concepts, lookback.days[1])
+            _check_window(f"The lookback {name!r}", lookback.days)
         if lookback.take == "latest" and not design.definitions.keeps_fields(lookback.concepts):
             raise StudyError(
                 f"The {kind} {name!r} takes a value, which a set with `gap_days` does not have, nor "
