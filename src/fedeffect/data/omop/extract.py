@@ -5,16 +5,14 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.tables import Among, Tables
 from fedeffect.exact.message import sha256
 
-_SAMPLE = 4096  # people, among whom a refresh nearly always lengthens some observation; a judgement
+_SAMPLE = 4096  # people, whose dates nobody outside could guess even if ids count up
 
 
 def mark_of_extract(engine: Engine, tables: Tables) -> str:
-    """A hash of its people's ids, and of when some of them were observed."""
+    """A hash of its people's ids, and of when some of them were first observed."""
     [people] = tables.store.arrays("people")
     engine.put("marked", {"person": people[:: len(people) // _SAMPLE + 1]})
     periods = tables.read(cdm.PERIOD, Among("person", "FROM marked"))
-    spans = engine.rows(
-        f"SELECT min(first_day), max(last_day) FROM {periods} GROUP BY person ORDER BY person"
-    )
+    starts = engine.rows(f"SELECT min(first_day) FROM {periods} GROUP BY person ORDER BY person")
     engine.run(f"DROP TABLE marked; DROP TABLE {periods}")
-    return sha256(people.tobytes() + repr(spans).encode())
+    return sha256(people.tobytes() + repr(starts).encode())
