@@ -148,8 +148,8 @@ class Driver:
     async def _move_late(self, late: LateStudy, move: Move) -> None:
         circumstances = self._scheduler.circumstances(late)
         active = await self._ledger_cache.current(late.id)
-        if active is None or self._ledger_cache.late.get(late.id) is not late:  # it has moved on meanwhile
-            return
+        if active is None or active.key != late.key or self._ledger_cache.late.get(late.id) is not late:
+            return  # it has moved on meanwhile
         if move.kind == "end":
             await self._components.stages.end(active)
         elif active.has_news:

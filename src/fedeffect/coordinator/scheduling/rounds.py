@@ -191,7 +191,7 @@ def refused_for_the_plan(stage: Stage, participants: Participants) -> set[str]:
         refusal = each.answer and each.answer.refusal
         if each.answer and not each.unfit and not (refusal and refusal.status == "declined"):
             willing[site] = each.rows
-            if refusal and site in late:
+            if refusal and site in late and each.answer != each.first_score:
                 refusals[site] = refusal.reason
     rows = [willing[site] for site in refusals if willing[site]]
     could_sway = sum(rows) > SWAYING_SHARE * sum(willing.values()) or (
@@ -213,7 +213,7 @@ def to_plan_again(participants: Participants) -> Participants:
 def never_suited(sites: Collection[str], misfits: Collection[str]) -> str:
     return (
         f"None of the study's plans suited {some_of(sorted(sites), MAX_NAMED)} ({', '.join(misfits)}), which "
-        "declined or missed a planning round each time. `fedeffect site log` there gives the reason."
+        "declined a planning round again. `fedeffect site log` there gives the reason."
     )
 
 
@@ -221,6 +221,12 @@ def missed(round: Round, participants: Participants) -> set[str]:
     """The sites that a closed round asked in vain, for any reason but what their rows hold."""
     answers = ((site, participants[site].answer) for site in asked(round, participants))
     return {site for site, a in answers if a is None or (a.refusal and not _rests_on_rows(a.refusal))}
+
+
+def unwilling(participants: Participants, sites: Collection[str]) -> set[str]:
+    """Those of the sites that missed a closed round who would do so again: they were there, and refused."""
+    answers = ((site, participants[site].answer) for site in sites)
+    return {site for site, a in answers if a and a.refusal and a.refusal.reason != WITHDRAWN}
 
 
 def share_of(sites: Collection[str], participants: Participants) -> float:

@@ -58,6 +58,10 @@ class Studies(Protocol):
     def noted_age_s(self, study: str) -> float: ...
 
 
+def _is_running(study: object) -> bool:
+    return isinstance(study, ActiveStudy) and study.has_place and not study.is_queued
+
+
 class Scheduler:
     def __init__(
         self,
@@ -89,8 +93,7 @@ class Scheduler:
 
     def moved(self, study: str, before: object, after: object, now: float) -> None:
         """It has a new stage. `before` is None if it is new here, and `after` if it is over."""
-        if not all(isinstance(each, ActiveStudy) and not each.is_queued for each in (before, after)):
-            self._must_admit = True
+        self._must_admit |= not (_is_running(before) and _is_running(after))
         if before is None:
             self._ageing.add(study, now)
         self._note_blockers(study, frozenset())

@@ -51,7 +51,8 @@ log = logging.getLogger(__name__)
 
 MAX_ROUNDS = 100  # stops a planner that never ends; far more than one set of models needs
 MOST_PLANS = 3
-"""For one version. The last waits in every round for the sites that the version needs."""
+"""For one version, if a site keeps declining a round. From then on each plan waits in every round for the
+sites that the version needs, so only a new fault can call for another."""
 
 _closing: ContextVar[tuple[float, int, int]] = ContextVar("closing")
 """For the log: when this task began to close a round, how many sites had answered, and how many had not."""
@@ -107,7 +108,8 @@ class Stages:
         """The other sites' answers stand, if they can make a version now. The new plan is then the next's."""
         answers = {site: each for site, each in closing.answers.items() if site not in misfit.sites}
         others = participants | {site: replace(participants[site], answer=None) for site in misfit.sites}
-        is_owed = active.revises and not {*misfit.sites}.isdisjoint(active.stage.planned_for)
+        owed = {*misfit.sites}.intersection(active.stage.planned_for)
+        is_owed = active.revises and owed and not active.goes_on_without({*misfit.sites})
         absent = participants.keys() - answers.keys()
         if active.published or is_owed or not rounds.can_spare(active.rule, others, answers, absent):
             await self._plan_again(active, participants, misfit)
@@ -125,12 +127,14 @@ class Stages:
 
         Once a study has published, a site that no longer has its table answers from the one that it has.
         """
-        if (plans := active.stage.plans + 1) > MOST_PLANS:
-            await self.end(active, rounds.never_suited(*misfit))
+        unwilling = {*misfit.sites}.intersection(active.stage.declined_planning)
+        if unwilling and active.stage.plans == MOST_PLANS:
+            await self.end(active, rounds.never_suited(unwilling, misfit.faults))
             return
+        plans = min(active.stage.plans + 1, MOST_PLANS)
         log.info("plan discarded", extra={"study": active.id, "misfits": misfit.faults})
         version = active.stage if active.published else active.revises
-        awaited = {*active.stage.planned_for, *misfit.sites}
+        awaited = {*misfit.sites, *(() if active.published else active.stage.planned_for)}
         if version or plans == MOST_PLANS:
             awaited.update(rounds.summaries(participants))
         participants = rounds.to_plan_again(participants)
@@ -181,6 +185,7 @@ class Stages:
                     round = replace(round, asked=tuple(sorted({*files, *missed})))
                 share_of = partial(rounds.share_of, participants=participants)
                 together = max(active.stage.missed_together, tuple(sorted(missed)), key=share_of)
+                declined = {*active.stage.declined_planning, *rounds.unwilling(participants, missed)}
                 missed.update(active.stage.missed_planning)
                 unsealed = rounds.unsealed(active.stage.unsealed, participants)
                 participants = rounds.with_unfit(round, participants)
@@ -195,6 +200,7 @@ class Stages:
                     return
                 stage = await self._opening(active, listed, planned, missed, opened.is_suppressed)
                 stage = replace(stage, unsealed=unsealed, answers=answers, missed_together=together)
+                stage = replace(stage, declined_planning=tuple(sorted(declined)))
                 await self.write(active.id, active.number, active.holding(stage))
 
     async def _put_answers(
@@ -394,10 +400,10 @@ class Stages:
                 await self._fall_short(active, closing, verdict.reason, ())
             return
         late = sorted(summaries.keys() & {*active.stage.missed_planning})
-        misfits = []
-        if {*late} - active.counted:
-            misfits = await self._compute.misfits(round, summaries, opening, estimate, late)
-        if rounds.rested_on_most(active.stage, {site: participants[site] for site in summaries}):
+        misfits = await self._compute.misfits(round, summaries, opening, estimate, late) if late else []
+        if rounds.rested_on_most(
+            active.stage, {site: participants[site] for site in summaries.keys() - aside}
+        ):
             misfits = [each for each in misfits if each != "size"]
         if misfits:
             await self._replace_plan(active, round, participants, closing, Misfit(late, misfits))
@@ -481,6 +487,7 @@ class Stages:
             unsealed=rounds.unsealed(active.stage.unsealed, participants),
             closed=closed,
             plans=1,
+            planned_for=tuple(site for site in active.stage.planned_for if participants[site].answer),
         )
 
     async def _put_uncounted(self, participants: Participants) -> str:

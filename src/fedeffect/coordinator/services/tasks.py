@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.state.active_study import ActiveStudy
+from fedeffect.coordinator.state.answer_store import RoundKey
 from fedeffect.coordinator.state.late_study import LateStudy
 from fedeffect.coordinator.state.ledger_cache import OpenStudy
 from fedeffect.ledger import MissingFile, Unavailable
@@ -26,7 +27,8 @@ class TaskBoard:
         self._pending: dict[str, dict[str, ActiveStudy]] = defaultdict(dict)
         self._late: dict[str, list[LateStudy]] = defaultdict(list)
         """Oldest first."""
-        self._late_tasks: dict[str, dict[str, Task]] = {}
+        self._late_tasks: dict[str, dict[RoundKey, Task]] = {}
+        """By round, since a new plan has a new task."""
         self.unanswered = 0
         """The tasks of pending studies, at all sites."""
 
@@ -62,17 +64,19 @@ class TaskBoard:
     async def _late_tasks_of(self, site: str, most: int) -> list[Task]:
         known = dict(self._late_tasks.get(site, {}))
 
-        def unknown() -> list[str]:
-            return [late.id for late in self._late[site][:most] if late.id not in known]
+        def unknown() -> list[RoundKey]:
+            return [late.key for late in self._late[site][:most] if late.key not in known]
 
         if unknown():
             with suppress(Unavailable, MissingFile, TimeoutError):
                 async with asyncio.timeout(LOADING_S):
-                    while studies := unknown():
-                        if active := await self._ledger_cache.current(studies[0]):
-                            known[active.id] = active.task(site, None)
+                    while keys := unknown():
+                        if active := await self._ledger_cache.current(keys[0].study):
+                            if active.key != keys[0]:  # a new plan, which is about to be listed
+                                break
+                            known[keys[0]] = active.task(site, None)
                         await asyncio.sleep(0)
-        listed = {late.id: known[late.id] for late in self._late[site][:most] if late.id in known}
+        listed = {late.key: known[late.key] for late in self._late[site][:most] if late.key in known}
         self._late_tasks[site] = listed
         return list(listed.values())
 

@@ -202,10 +202,20 @@ class ActiveStudy:
             answers = self.answers_on(basis)
             verdict = rounds.decide(self.rule, self.stage.round, self.participants, answers, age_s)
             awaited = self.silent.intersection(self.stage.planned_for) - answers.keys()
-            if verdict == rounds.CLOSE and awaited and (self.revises or not self.can_spare(awaited)):
+            if verdict == rounds.CLOSE and awaited and not self.goes_on_without(awaited):
                 verdict = rounds.WAIT
             self._verdict = case, verdict
         return self._verdict[1]
+
+    def goes_on_without(self, sites: set[str]) -> bool:
+        """A plan for a later version needs every contributor, and some late site that it could add."""
+        if self.revises is None:
+            return self.can_spare(sites)
+        late = {*self.revises.absent}
+        answers = (
+            self.answers.get(site) or self.participants[site].answer for site in late - self.silent - sites
+        )
+        return sites <= late and any(answer and answer.summary for answer in answers)
 
     def weigh_need(self, able: frozenset[str]) -> bool:
         """Work out `need` from the silent sites that can answer, and say whether it has changed."""

@@ -217,10 +217,12 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     """The sites that were asked in a round before Score, and had declined or not answered when it closed."""
     missed_together: tuple[str, ...] = ()
     """Those of them that missed the round which lacked the most patients."""
+    declined_planning: tuple[str, ...] = ()
+    """Those of them that were there, and refused."""
     unsealed: tuple[str, ...] = ()
     """The sites that have sent an `unsealed` answer to any round."""
     plans: int = 1
-    """How many plans it has had since its latest version's, which is among them."""
+    """How many plans it has had since its latest version's, which is among them, up to `MOST_PLANS`."""
     planned_for: tuple[str, ...] = ()
     """The sites that its rounds wait for, since an earlier plan did not suit the patients who were scored."""
     planned_after: int = 0
