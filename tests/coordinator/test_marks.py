@@ -9,8 +9,8 @@ import pytest
 from fedeffect import ledger
 from fedeffect.coordinator.cluster import home_record
 from fedeffect.coordinator.cluster.marks import Marks
-from fedeffect.coordinator.services.dictionary import EDITIONS
 from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.editions import EDITIONS
 from fedeffect.coordinator.state.ledger_cache import LedgerCache
 from fedeffect.wire.decisions import Decision
 from tests.coordinator.test_eras import eras

@@ -232,7 +232,7 @@ class ToySite(Caller):
     def __init__(self, world, name, rows, took_s=0.1, refusal=None):
         super().__init__(world, name)
         self.rows, self.took_s, self.refusal, self.holds = rows, took_s, refusal, False
-        self.protocol, self.date = api.PROTOCOL, "2031-01-01"
+        self.protocol, self.date, self.declared = api.PROTOCOL, "2031-01-01", None
         self.tasks, self.answered, self._computing, self._loops = (), [], None, []
         self._stirred, self._answered_at, self._computed_s = asyncio.Event(), {}, 0.0
         self.streams = Streams(self)
@@ -245,6 +245,7 @@ class ToySite(Caller):
             table=str(self.rows),
             extract_date=self.date,
             protocol=self.protocol,
+            declared=self.declared,
         )
         await self.call(lambda c: c.sites.register(self.name, registration))
 

@@ -176,13 +176,15 @@ class Tally(Wire, frozen=True):
     """How many `decisions` of all hospitals, `revocations` and `sites` the network had in an `era`.
 
     A node keeps the last one in its memory alone, which no restore of a disk can put back. So it can tell a
-    restored network whether the coordinators' homes went back in time too.
+    restored network whether the coordinators' homes went back in time too. `names` is a digest of the sites'.
+    A node of an earlier release may repeat neither that nor their number.
     """
 
     era: Annotated[str, Meta(pattern=r"^[^/]{1,64}$")]
     decisions: Count
     revocations: Count
-    sites: Count = 0
+    sites: Count | msgspec.UnsetType = msgspec.UNSET
+    names: Annotated[str, Meta(max_length=64)] = ""
 
 
 def place_of(node: str) -> str:

@@ -66,12 +66,16 @@ class Registration(Wire, frozen=True):
 
 
 class Entry(Wire, frozen=True):
-    """A site's latest record in the register: how many it has had, a hash of that one, and its rows."""
+    """A site's latest record in the register: how many it has had, a hash of that one, and its rows.
+
+    It `is_stale` if it was made under an earlier protocol, or before a restore.
+    """
 
     number: int = 0
     digest: str = ""
     rows: int = 0
     most_rows: int | None = None
+    is_stale: bool = False
 
 
 class Registered(Wire, frozen=True):
@@ -162,7 +166,7 @@ class Work(Wire, frozen=True):
     the same answer again. `finished` are the pinned studies that have no more to ask of this site.
     Those that are `revisable` may yet be planned again for a late site, so keep their tables, and ask later.
     `registered` is false if the network has no registration for the site, which should then send one.
-    So should a site whose `entry` is not the one that it was given, as after the network is restored.
+    So should a site whose `entry` is not the one that it was given, as after a restore or an upgrade.
     Answer only while `lease` is the one that an exchange gave this node. If it is `vacant`, ask for it.
     `protocol` is the coordinators'. A site with a later one must leave its tasks.
     No study that was submitted before the study `horizon` will ask this site for more.

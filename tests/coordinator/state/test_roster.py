@@ -11,6 +11,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.roster import Roster
 from fedeffect.messages.protocol import Limits
+from fedeffect.wire.api import PROTOCOL
 from tests.worlds.wards import study, tables, wards
 
 FAULTS = {
@@ -27,7 +28,9 @@ def roster_of(sites):
         profile = standing_profile(table, table.kinds, Limits(), Workspace(Path()))
         raw = {name: msgspec.Raw(msgspec.json.encode(each)) for name, each in profile.items()}
         rows = table.rows - table.rows % 11
-        member = records.SiteMembership(rows=rows, extract_date=None, columns=msgspec.Raw(b"[]"), profile=raw)
+        member = records.SiteMembership(
+            rows=rows, extract_date=None, columns=msgspec.Raw(b"[]"), profile=raw, protocol=PROTOCOL
+        )
         roster.apply(roster.next_key(site), records.encode(member))
     return roster
 

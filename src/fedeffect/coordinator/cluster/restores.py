@@ -4,14 +4,16 @@ Each restore puts a doubt in every site's log, and the network serves nobody. A 
 is a *witness*: its tally says how much the network had. Any witness can show a loss, but only the memory of
 the machines that could have made a record can prove that there was none. So the network serves if each
 coordinator's machine has given back the revocations, a site kept watch, and no witness had heard of more
-revocations or sites. A hospital's doubt ends if each of its machines has run throughout, and no witness had
-heard of more decisions.
+revocations or of other sites. A hospital's doubt ends if each of its machines has run throughout, and
+no witness had heard of more decisions.
 Whatever is not settled so waits for a person. journal/witnessed-restores.md has the reasons.
 
     restored/ERA                    what the backup and the homes held between them
     restored/ERA/shown/SITE/PLACE   the era since which that machine has run; the network has all its log
     restored/ERA/shown/SITE/        some other machine of that site has called
     restored/ERA/tally/HASH         what some site had heard before the restore
+    restored/ERA/witness/SITE       that site has a tally from before, though the homes had forgotten it
+    restored/ERA/enrolled/HASH      the sites that the authority has enrolled
     restored/ERA/remembered/NAME    the ledger has every revocation that this coordinator's machine remembers
     restored/ERA/heard              enough sites have called to go by their tallies
     restored/ERA/confirmed/COUNT    the authority has given its revocations, knowing of tallies up to so many
@@ -32,7 +34,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.records import SiteDecision
 from fedeffect.coordinator.waiting import now
-from fedeffect.exact.message import sha256
+from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.tasks import SharedRun
 from fedeffect.ledger.timeline import FIRST_ERA
@@ -61,6 +63,10 @@ def undescribed(size: Size) -> records.SiteMembership:
     )
 
 
+def _digest_of(sites: Collection[str]) -> str:
+    return sha256(canonical_json(sorted(sites)))[:16]
+
+
 def _ending(era: str) -> Decision:
     return Decision(kind="return", name=f"return/{era}", ends=(RESTORE + era,))
 
@@ -79,6 +85,8 @@ class _Restored(msgspec.Struct, frozen=True):
     forgotten: tuple[str, ...] = ()
     """The sites that the homes knew, and the backup did not."""
     coordinators: tuple[str, ...] = ()
+    sites: tuple[str, ...] | None = None
+    """All that had exchanged their logs. Releases up to 0.7.0 did not keep them."""
 
     def is_behind(self, tally: Tally) -> bool:
         return tally.decisions > self.decisions if tally.era == self.eras[-1] else tally.era not in self.eras
@@ -104,6 +112,8 @@ class Restores:
         self._era, self._settled_at = "", 0.0
         self._restored: _Restored | None = None
         self._read = _Evidence()
+        self._named = 0, ""
+        """How many sites have exchanged their logs, and a digest of their names."""
         self._reviewed: object = None
         self._review = SharedRun(self._ledger.mesh.tasks, self._review_doubts)
         self.has_settled = asyncio.Event()
@@ -114,6 +124,7 @@ class Restores:
                 if self._era != self._ledger.era:
                     await self._settle()
                 self._remember()
+                await self._list_enrolled()
                 await self._review()
                 await self._keeper.save()
                 await asyncio.sleep(LOOK_S)
@@ -136,7 +147,15 @@ class Restores:
         """None while revocations may be missing, so that the sites keep the tallies that would show it."""
         self.require_settled()
         revocations, sites = len(self._roster.revoked), len(self._roster.machines)
-        tally = Tally(era=self._era, decisions=self._keeper.saved, revocations=revocations, sites=sites)
+        if self._named[0] != sites:
+            self._named = sites, _digest_of(self._roster.machines)
+        tally = Tally(
+            era=self._era,
+            decisions=self._keeper.saved,
+            revocations=revocations,
+            sites=sites,
+            names=self._named[1],
+        )
         return tally if self._restored is None or self._evidence().is_whole else None
 
     def doubts_since(self, enrolled_at: float) -> list[Decision]:
@@ -158,6 +177,8 @@ class Restores:
         """Notes what an exchange shows, once its entries are in the ledger."""
         news, tally = {}, exchange.tally
         if self._restored and tally and tally.era != self._era:
+            if site not in (self._restored.sites or ()):
+                news[self._key(f"witness/{site}")] = b""
             news[self._key(f"tally/{sha256(records.encode(tally))[:16]}")] = records.encode(tally)
         if self._restored and exchange.place and self._roster.log(site).entries.keys() >= {*exchange.holds}:
             has_run_through = exchange.running_since not in ("", self._era)
@@ -180,8 +201,9 @@ class Restores:
         heard = self._evidence().revocations
         if heard > len(self._roster.revoked) and not accepts_loss:
             raise Denied(409, STILL_MISSING)
-        if self._restored and not self._evidence().lists_every_site:
-            await self._list(enrolled)
+        if self._restored:
+            await self._write(self._key(f"enrolled/{_digest_of(enrolled)}"), canonical_json(sorted(enrolled)))
+            await self._list_enrolled()
         await self._write(self._key(f"confirmed/{heard}"))
 
     async def remember(self) -> None:
@@ -222,7 +244,12 @@ class Restores:
         forgotten = tuple(sorted(roster.machines.keys() - roster.sites.keys()))
         await self._list(forgotten)
         restored = _Restored(
-            eras, decisions, are_homes_kept and not went_back, forgotten, self._ledger.mesh.voters
+            eras,
+            decisions,
+            are_homes_kept and not went_back,
+            forgotten,
+            self._ledger.mesh.voters,
+            tuple(sorted(roster.machines)),
         )
         return await self._write(records.RESTORED + era, msgspec.json.encode(restored))
 
@@ -230,6 +257,12 @@ class Restores:
         """Lists those that the ledger has forgotten, so that no study leaves one out in silence."""
         for site in sorted({*sites} - self._roster.sites.keys()):
             await self._write(self._roster.next_key(site), records.encode(undescribed(self.bound_on(site))))
+
+    async def _list_enrolled(self) -> None:
+        """Unless the witnesses show that none is missing. One that calls late may overturn that."""
+        if self._restored and not self._evidence().lists_every_site:
+            for _, value in self._ledger_cache.view.scan(self._key("enrolled/")):
+                await self._list(msgspec.json.decode(value, type=list[str]))
 
     async def _doubt(self, name: str, sites: set[str]) -> None:
         doubt = Decision(kind="doubt", name=name, content=b"%d" % self._components.calendar())
@@ -244,14 +277,23 @@ class Restores:
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
             heard = max((each.revocations for each in tallies), default=0)
             confirmed = [int(key.rpartition("/")[2]) for key in view.keys(self._key("confirmed/"))]
-            sites = max((each.sites for each in tallies), default=0)
-            lists_every_site = self._is_watched() and sites <= len(self._roster.machines)
+            lists_every_site = self._is_watched() and self._knows_the_sites_of(tallies)
             coordinators = self._restored.coordinators if self._restored else ()
             is_proved = lists_every_site and all(self._has(f"remembered/{name}") for name in coordinators)
             is_whole = bool(confirmed or is_proved) and heard <= max([revocations, *confirmed])
             is_final = bool(confirmed) or self._has("heard")
             self._read = _Evidence(case, tuple(tallies), is_whole, is_final, heard, lists_every_site)
         return self._read
+
+    def _knows_the_sites_of(self, tallies: Collection[Tally]) -> bool:
+        """Whether the sites from before the restore are, by name, the most that any witness had heard of."""
+        most = max((each.sites or 0 for each in tallies), default=0)
+        if self._restored is None or self._restored.sites is None:  # an earlier release's verdict stands
+            return most <= len(self._roster.machines)
+        witnesses = (key.rpartition("/")[2] for key in self._ledger_cache.view.keys(self._key("witness/")))
+        named = {each.names for each in tallies if each.sites == most and each.names}
+        are_counted = all(each.sites is not msgspec.UNSET for each in tallies)
+        return are_counted and named == {_digest_of({*self._restored.sites, *witnesses})}
 
     async def _review_doubts(self) -> None:
         """Ends the doubts that the evidence answers, or raises them again if a late witness knew more."""

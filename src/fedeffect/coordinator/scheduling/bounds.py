@@ -37,11 +37,11 @@ class Bounder:
         components = self._components
         roster = components.ledger_cache.roster
         while sites := active.unbounded(roster)[:BOUNDS_AT_ONCE]:
-            numbers = {site: roster.entry(site).number for site in sites}
-            earlier = await roster.superseded(active.participants, components.ledger)
+            entries = {site: roster.entry(site) for site in sites}
+            read = await components.stages.reader.readings(active, active.participants)
             question = active.study.question()
-            work = roster.bounding(question, sites, active.participants, earlier, active.submitted.dictionary)
-            active.take_bounds(await components.compute.aside(active.submitted.owner, work), numbers)
+            work = roster.bounding(question, sites, active.participants, read.earlier, read.dictionary)
+            active.take_bounds(await components.compute.aside(active.submitted.owner, work), entries)
 
     async def _try(self, active: ActiveStudy) -> None:
         components = self._components

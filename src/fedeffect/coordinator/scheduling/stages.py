@@ -25,6 +25,7 @@ from fedeffect.coordinator.compute.interface import (
 )
 from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.scheduling.openings import Opener
+from fedeffect.coordinator.scheduling.readings import Reader, Readings
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.active_study import ActiveStudy, Basis
 from fedeffect.coordinator.state.answer_store import AnswerStore, slices_of
@@ -37,11 +38,10 @@ from fedeffect.coordinator.state.records import (
     Round,
     Stage,
 )
-from fedeffect.coordinator.state.roster import Roster, standing_of
+from fedeffect.coordinator.state.roster import Roster
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.ledger import Ledger, Request, Unavailable
-from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.study.model import StudyError
 from fedeffect.study.roles import subgroup_families
 from fedeffect.wire.api import PROTOCOL
@@ -92,6 +92,7 @@ class Stages:
     ) -> None:
         self._ledger, self._compute, self._roster = ledger, compute, roster
         self.opener, self._answer_store = opener, answers
+        self.reader = Reader(ledger, compute, roster)
         ledger.mesh.serve(Pack, lambda ask: pack(ledger, ask.summaries, ask.slices))
 
     async def begin(self, active: ActiveStudy) -> None:
@@ -99,7 +100,9 @@ class Stages:
         listed = (active.stage if active.stage.format == PROTOCOL else active.submitted).participant_list
         async with self._failing(active):
             content = await self._ledger.read_file(listed)
-            plan = await self._first(active, msgspec.json.decode(content, type=ParticipantList).participants)
+            participants = msgspec.json.decode(content, type=ParticipantList).participants
+            readings = await self.reader.readings(active, participants)
+            plan = await self._first(active, participants.keys() - self._roster.withdrawn, readings)
             await self._open(active, listed, plan)
 
     async def _replace_plan(
@@ -169,10 +172,12 @@ class Stages:
                 most := _most_rounds(active)
             ):
                 raise ComputeError(f"the planner asked for more than {most} rounds")
-            if round.step == "profile" and not (round := await self._renewed(active, round, participants)):
-                return
-            if round.final and (late := rounds.refused_for_the_plan(active.stage, participants)):
-                await self._replace_plan(active, round, participants, closing, Misfit(late, ["values"]))
+            if round.step == "profile":
+                if not (renewed := await self._renewed(active, round, participants, closing)):
+                    return
+                round, participants = renewed
+            if round.final and (misfit := await self._misfit_of_answers(active, participants)):
+                await self._replace_plan(active, round, participants, closing, misfit)
             elif closing.failure:
                 await self._fall_short(active, closing, closing.failure, silent & self._roster.unprofiled)
             elif active.submitted.dry_run:
@@ -203,6 +208,15 @@ class Stages:
                 stage = replace(stage, declined_planning=tuple(sorted(declined)))
                 await self.write(active.id, active.number, active.holding(stage))
 
+    async def _misfit_of_answers(self, active: ActiveStudy, participants: Participants) -> Misfit | None:
+        """What a closed Score round shows of its plan before anything is combined."""
+        found = {
+            "declarations": (await self.reader.readings(active, participants)).misread(participants),
+            "values": rounds.refused_for_the_plan(active.stage, participants),
+        }
+        faults = [fault for fault, sites in found.items() if sites]
+        return Misfit(set().union(*found.values()), faults) if faults else None
+
     async def _put_answers(
         self, round: Round, closing: Closing, closed: Participants
     ) -> tuple[str, str | None]:
@@ -217,34 +231,36 @@ class Stages:
         return await asyncio.gather(self._put_participant_list(listed), self._put_participant_list(answers))
 
     async def _first(
-        self, active: ActiveStudy, participants: Participants, unheard: Collection[str] = ()
+        self, active: ActiveStudy, sites: Collection[str], readings: Readings, unheard: Collection[str] = ()
     ) -> EncodedStep:
-        """The Profile round, planned from the registration of the table that each participant will score."""
-        registered = self._roster.among(participants)
-        if earlier := await self._roster.superseded(participants, self._ledger):
-            sites = dict(registered.sites)
-            for site in earlier.keys() & sites.keys():
-                sites[site] = standing_of(earlier[site])
-            registered = RegisteredSites(sites)
-        registered = registered.declaring(active.submitted.dictionary)
+        """The Profile round, planned from the registration of the table that each site will score."""
+        registered = self._roster.profiles_of(sites, readings.earlier).declaring(readings.dictionary)
         question = active.study.question()
         return await self._compute.first(
             question, registered.without_word_from(unheard), active.submitted.dry_run, active.submitted.owner
         )
 
-    async def _renewed(self, active: ActiveStudy, round: Round, participants: Participants) -> Round | None:
-        """The Profile round with a fresh memo, since a site registers a new table before it answers.
+    async def _renewed(
+        self, active: ActiveStudy, round: Round, participants: Participants, closing: Closing
+    ) -> tuple[Round, Participants] | None:
+        """The Profile round with a fresh memo and marks, since a site registers its table before it answers.
 
         If that changes what the round should have asked, its answers are void. It is opened again, and the
-        result is None.
+        result is None. So it is while the hospitals disagree on a unit.
         """
-        plan = await self._first(active, participants, rounds.missed(round, participants))
+        readings = await self.reader.readings(active, participants)
+        if readings.dispute:
+            silent = () if active.submitted.dry_run else active.silent - closing.answers.keys()
+            await self._fall_short(active, closing, readings.dispute, silent)
+            return None
+        sites = participants.keys() - self._roster.withdrawn
+        plan = await self._first(active, sites, readings, rounds.missed(round, participants))
         if not round.request.startswith(sha256(plan.request)):
             await self._open(active, await self._put_uncounted(participants), plan)
             return None
-        if round.memo.startswith(sha256(plan.memo)):
-            return round
-        return replace(round, memo=await self._ledger.put_file(plan.memo))
+        if not round.memo.startswith(sha256(plan.memo)):
+            round = replace(round, memo=await self._ledger.put_file(plan.memo))
+        return round, readings.marked(participants, sites)
 
     async def _fall_short(
         self, active: ActiveStudy, closing: Closing, reason: str | None, awaited: Collection[str]
@@ -412,9 +428,13 @@ class Stages:
             await self._published(active, participants, estimate, closed=not silent),
             await packing,
         )
-        if await self._still_holds(active, closing):
+        if not await self._still_holds(active, closing):
+            return
+        readings = await self.reader.readings(active, participants)  # the register is now known to be current
+        if not readings.misread(participants):
             version = (active.revises or active.stage).version + 1
-            stage = replace(stage, version=version, opening=opening, packs=packed.packs)
+            guesses = await self.reader.guesses(active, readings)
+            stage = replace(stage, version=version, opening=opening, packs=packed.packs, guesses=guesses)
             await self.write(active.id, active.number, stage, [*packed.packs, *packed.loose])
 
     async def _locate(self, active: ActiveStudy) -> None:
@@ -467,8 +487,9 @@ class Stages:
             records.Counted(tuple(sorted(counts, key=lambda count: count.site)), totals)
         )
         stage = await self._published(active, participants, content, closed=True)
+        guesses = await self.reader.guesses(active, await self.reader.readings(active, participants))
         if await self._is_register_unchanged(active, closing):
-            await self.write(active.id, active.number, stage)
+            await self.write(active.id, active.number, replace(stage, guesses=guesses))
 
     async def _published(
         self, active: ActiveStudy, participants: Participants, content: bytes, *, closed: bool

@@ -7,6 +7,7 @@ from fedeffect.coordinator.cluster.restores import EVERY_SITE, Restores, undescr
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
+from fedeffect.coordinator.state.roster import as_noted
 from fedeffect.coordinator.waiting import now
 from fedeffect.exact.message import sha256
 from fedeffect.ledger.tasks import for_each
@@ -54,6 +55,8 @@ class DecisionService:
         if exchange.place:
             await self._keeper.enter(site, [Decision(kind="machine", name=exchange.place)])
         await self._keeper.enter(site, exchange.entries)
+        if exchange.registered:
+            await self.note_size(site, exchange.registered.most_rows or exchange.registered.rows)
         await self._restores.hear(site, exchange)
         if site in self._roster.unconfirmed and self._restores.had_joined(site, exchange):
             await self._keep_listed(site, exchange.registered or self._restores.bound_on(site))
@@ -117,11 +120,8 @@ class DecisionService:
         return True
 
     async def note_size(self, site: str, most_rows: int) -> None:
-        """Rounded up to two figures, so that a growing table seldom needs another note."""
         if most_rows > self._roster.most_rows.get(site, -1):
-            step = 10 ** max(len(str(most_rows)) - 2, 0)
-            bound = -(-most_rows // step) * step
-            await self._keeper.enter(site, [Decision(kind="size", name="size", number=bound)])
+            await self._keeper.enter(site, [Decision(kind="size", name="size", number=as_noted(most_rows))])
 
     def check_lease(self, site: str, lease: str | None) -> None:
         self._restores.require_settled()

@@ -76,7 +76,7 @@ class Results:
             "digest": stage.result,
             "replicas": len(self._ledger.mesh.voters),
             "extract_dates": msgspec.Raw(dates),
-            "guesses": found.submitted.guesses,
+            "guesses": found.guesses,
             "terms": terms_of(msgspec.json.decode(found.submitted.study, type=Study)),
         }
         return [msgspec.json.encode(head)[:-1] + b",", memoryview(content)[1:]]

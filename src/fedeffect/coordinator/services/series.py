@@ -170,7 +170,7 @@ class SeriesService:
             if view.get(records.STUDIES + study) is not None:
                 found = self._studies.found(view, study)
                 outcome, measure, definitions[-1] = await self._outcome_of(found)
-                guesses |= dict.fromkeys(found.submitted.guesses)
+                guesses |= dict.fromkeys(found.guesses)
                 stage = found.latest
                 if stage.state == "pending" and stage.round:
                     awaited.update(self._studies.status(found).waiting_for)

@@ -97,11 +97,13 @@ class SiteService:
             declared=registration.declared,
             guesses=registration.guesses,
             concepts=msgspec.Raw(msgspec.json.encode(concepts)),
+            protocol=min(registration.protocol, api.PROTOCOL),
         )
-        if len(records.encode(member)) > MAX_VALUE_BYTES:
-            raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
         await self._ledger_cache.sync()
         roster = self._ledger_cache.roster
+        member = replace(member, era=roster.era)
+        if len(records.encode(member)) > MAX_VALUE_BYTES:
+            raise Denied(413, f"{site} declares more than {MAX_VALUE_BYTES >> 10} KiB of columns and levels.")
         if site not in roster.sites and len(roster.sites) - len(roster.withdrawn) >= api.MAX_SITES:
             raise Denied(409, f"The network already has its limit of {api.MAX_SITES} sites.")
         if not await self.decisions.admit(site, registration.protocol, lease):

@@ -14,10 +14,10 @@ from fedeffect.coordinator.scheduling.rounds import EVERY_SITE
 from fedeffect.coordinator.services import listing
 from fedeffect.coordinator.services.delays import awaited, progress
 from fedeffect.coordinator.services.denied import Denied
-from fedeffect.coordinator.services.dictionary import latest_edition
 from fedeffect.coordinator.services.room import ANY_SITE, check_room
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
+from fedeffect.coordinator.state.editions import latest_edition
 from fedeffect.coordinator.state.records import Stage, Submitted
 from fedeffect.coordinator.waiting import now
 from fedeffect.dictionary.guesses import ListedGuess
@@ -35,6 +35,7 @@ from fedeffect.wire import api, network_api, study_api
 log = logging.getLogger(__name__)
 
 FOUND_BYTES = 8 << 20  # the cache of look-ups; a judgement
+GUESSES_IN_STAGES = 8  # the first protocol whose versions have their own
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,10 @@ class StudyLookup:
     number: int
     latest: Stage
     shown: Stage
+
+    @property
+    def guesses(self) -> tuple[ListedGuess, ...]:
+        return self.shown.guesses if self.shown.format >= GUESSES_IN_STAGES else self.submitted.guesses or ()
 
 
 Turn = Callable[[], Awaitable[None]]
@@ -207,22 +212,24 @@ class StudyService:
             return tuple(staying), study_api.Progress(step="queued", asked=len(sites), stuck=stuck)
         return tuple(sorted(awaited(self._components, active))), progress(self._components, active, stuck)
 
-    async def check(self, owner: str, study: Study) -> tuple[Dictionary, tuple[ListedGuess, ...]]:
+    async def check(self, owner: str, study: Study) -> Dictionary:
         """Raises StudyError or Denied unless the network can take it. Returns what its record keeps."""
         roster = self._ledger_cache.roster
         if not (members := roster.sites.keys() - roster.withdrawn):
             raise Denied(409, "No site has joined the network yet.")
         check_sites(study, members, roster.withdrawn)
-        if (hospitals := roster.chosen_by(study).hospitals) is None:
+        sites = roster.chosen_by(study).participants
+        if all(roster.sites[site].is_omop != study.is_omop for site in sites):
             raise StudyError(
                 "The study defines its cohort over OMOP tables, but none of its sites has any."
                 if study.is_omop
                 else "The sites hold OMOP tables, so a study needs a [new_users] or an [entry] section."
             )
         columns, question = roster.columns, study.question()
+        hospitals = roster.hospitals(sites, {}, is_omop=study.is_omop)
         published = latest_edition(self._ledger_cache.view).dictionary
 
-        def work() -> tuple[Dictionary, tuple[ListedGuess, ...]]:
+        def work() -> Dictionary:
             if len(canonical_json(study)) > MAX_VALUE_BYTES // 2:
                 raise Denied(413, f"The study is larger than the limit of {MAX_VALUE_BYTES >> 11} KiB.")
             entries = hospitals.with_declarations(question, shared := entries_for(question, published))
@@ -231,8 +238,8 @@ class StudyService:
                 raise Denied(
                     413, f"The dictionary's entries for the study's columns are larger than {limit}."
                 )
-            check_study(question, catalog := columns.offered_to(study), shared)
-            return entries, hospitals.guesses(question, entries, catalog)
+            check_study(question, columns.offered_to(study), shared)
+            return shared
 
         kept = await self._compute.aside(owner, work)
         await self._compute.first(question, analyst=owner)
@@ -249,8 +256,8 @@ class StudyService:
         series_size: int = 1,
     ) -> None:
         # Taken first, so that a site which leaves during the check is listed as having left.
-        participants, listed, _ = self._ledger_cache.roster.chosen_by(study)
-        entries, guesses = await self.check(owner, study)
+        participants, listed = self._ledger_cache.roster.chosen_by(study)
+        entries = await self.check(owner, study)
         if turn:
             await turn()
         owners = {other: line.owner for other, line in self._ledger_cache.pending.items()} | self._submitting
@@ -273,7 +280,6 @@ class StudyService:
                 series=series,
                 series_size=series_size,
                 dictionary=entries,
-                guesses=guesses,
             )
             await self._components.ledger.create(
                 records.STUDIES + id, records.encode(submitted), [participant_list]

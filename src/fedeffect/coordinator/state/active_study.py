@@ -15,7 +15,7 @@ from fedeffect.coordinator.state.roster import Roster
 from fedeffect.study.model import Study
 from fedeffect.wire.api import PROTOCOL
 from fedeffect.wire.decisions import REJECTED
-from fedeffect.wire.site_api import Need, Task
+from fedeffect.wire.site_api import Entry, Need, Task
 
 _UNTOLD = Answer()
 
@@ -100,8 +100,10 @@ class ActiveStudy:
         self.weighed_at = -math.inf
         self._need_for: object = None
         untold = (site for site, each in participants.items() if each.table_rows or not each.pin)
-        self._bounded_by = dict.fromkeys(untold if stage.round and stage.round.counts_cohorts else (), 0)
-        """For each site that has not told its cohort's size, the number of the registration in use."""
+        self._bounded_by = dict.fromkeys(
+            untold if stage.round and stage.round.counts_cohorts else (), Entry()
+        )
+        """For each site that has not told its cohort's size, the registration in use."""
         self._asked, self._changes = asked.keys(), 0
         self.held_on: Basis | None = None
         """The round could not close on this basis, though it had seemed to, and waits for another."""
@@ -176,14 +178,14 @@ class ActiveStudy:
         """The sites that have not told their cohorts' sizes, and have no bound from their latest tables."""
         return sorted(
             site
-            for site, number in self._bounded_by.items()
-            if self.answers.get(site, _UNTOLD).cohort_rows is None and number != roster.entry(site).number
+            for site, entry in self._bounded_by.items()
+            if self.answers.get(site, _UNTOLD).cohort_rows is None and entry != roster.entry(site)
         )
 
-    def take_bounds(self, bounded: Participants, numbers: dict[str, int]) -> None:
-        """`numbers` are those of the registrations that the bounds come from."""
+    def take_bounds(self, bounded: Participants, entries: dict[str, Entry]) -> None:
+        """`entries` are the registrations that the bounds come from."""
         self.participants, self._changes = self.participants | bounded, self._changes + 1
-        self._bounded_by |= numbers
+        self._bounded_by |= entries
 
     def stopgaps(self) -> set[str]:
         """The sites that have answered unsealed, and are asked again once they can seal."""

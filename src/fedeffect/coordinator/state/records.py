@@ -85,6 +85,10 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     concepts: msgspec.Raw = msgspec.Raw(b"null")
     declared: Declarations | None = None
     guesses: tuple[Guess, ...] = ()
+    protocol: int = 0
+    """The earlier of the site's and the coordinator's. One that is earlier still ignored the later fields."""
+    era: str = ""
+    """The last restore before it was made."""
 
     @property
     def is_omop(self) -> bool:
@@ -116,8 +120,9 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     series: str | None = None
     series_size: int = 1
     dictionary: Dictionary = NOTHING_DECLARED
-    """The entries of its columns when it was submitted, with what the hospitals had declared."""
-    guesses: tuple[ListedGuess, ...] = ()
+    """The network's entries for its columns when it was submitted."""
+    guesses: tuple[ListedGuess, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Only release 0.7.0 stored these here, and it added the hospitals' declarations to `dictionary`."""
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -156,6 +161,8 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Why that table cannot contribute, if an earlier round found so. Score does not ask it."""
     first_score: Answer | None = None
     """Its refusal of the Score round after which the study was planned again."""
+    reading: str | None = None
+    """A mark of how the plan tells it to read its table."""
 
 
 Participants = dict[str, Participant]
@@ -203,6 +210,8 @@ class Stage(msgspec.Struct, frozen=True, kw_only=True):
     result: str | None = None
     opening: str | None = None
     """The file that opens the sealed summaries behind `result`."""
+    guesses: tuple[ListedGuess, ...] = ()
+    """Those that `result` rests on."""
     sites: int = 0
     absent: tuple[str, ...] = ()
     """How many sites `result` lists, and those of them that had not answered."""

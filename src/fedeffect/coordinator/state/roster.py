@@ -38,6 +38,7 @@ from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.roles import selection_of
 from fedeffect.study.table import fold
 from fedeffect.support.caching import cached_property
+from fedeffect.wire.api import PROTOCOL
 from fedeffect.wire.decisions import Decision, Lease, Log
 from fedeffect.wire.network_api import Catalogue, OfferedColumn, Revocation
 from fedeffect.wire.site_api import Column, Entry
@@ -110,8 +111,6 @@ class Chosen(NamedTuple):
 
     participants: Participants
     participant_list: bytes
-    hospitals: Hospitals | None
-    """Those that hold the question's kind of source, if any does."""
 
 
 class _Described(msgspec.Struct):
@@ -144,12 +143,18 @@ def _most_table_rows(member: SiteMembership) -> int:
     return member.rows + SMALLEST_CELL - 1 if member.most_rows is None else member.most_rows
 
 
+def as_noted(rows: int) -> int:
+    """Rounded up to two figures, so that a growing table seldom needs another note of its size."""
+    step: int = 10 ** max(len(str(rows)) - 2, 0)
+    return -(-rows // step) * step
+
+
 def _bounded_by_concepts(
     design: Design, members: Mapping[str, SiteMembership], wholes: Participants
 ) -> Participants:
-    bounded = {}
-    for site, whole in wholes.items():
-        counts = members[site].concept_counts()
+    bounded = dict(wholes)
+    for site, member in members.items():
+        counts, whole = member.concept_counts(), wholes[site]
         bounded[site] = replace(whole, rows=counts.most_rows(design, whole.rows)) if counts else whole
     return bounded
 
@@ -169,6 +174,8 @@ class Roster:
         """The places from which each site has ever exchanged its log."""
         self.eras: dict[str, int] = {}
         """Those that a restore began, each with a higher number than any before it."""
+        self.era = ""
+        """The latest of them."""
         self.most_rows: dict[str, int] = {}
         """For each site that has registered, a bound on its rows that outlasts a restore."""
         self.turn_seen_at: dict[str, float] = {}
@@ -188,6 +195,7 @@ class Roster:
         self._standing: dict[str, RegisteredSite] = {}
         self._registered: LRUCache[frozenset[str], RegisteredSites] = LRUCache(_GROUPS_KEPT)
         self._chosen: LRUCache[object, Chosen] = LRUCache(_GROUPS_KEPT)
+        self._hospitals: LRUCache[object, Hospitals] = LRUCache(_GROUPS_KEPT)
         self._tables: dict[tuple[str, str | None], str] = {}
         self._bounds: dict[str, LRUCache[str, int]] = {}
         self._bounds_lock = threading.Lock()
@@ -219,8 +227,13 @@ class Roster:
             self.machines.setdefault(site, set()).add(entry.name)
         elif entry.kind == "era":
             self.eras[entry.name] = max(entry.number, self.eras.get(entry.name, 0))
+            self.era = max(self.eras, key=lambda era: (self.eras[era], era))
+            for each in self.sites:
+                self._judge_registration(each)
         elif entry.kind == "size":
             self.most_rows[site] = max(entry.number, self.most_rows.get(site, 0))
+            if site in self.sites:
+                self._judge_registration(site)
         else:
             self._extend_log(site, entry)
 
@@ -238,18 +251,21 @@ class Roster:
         self._tables[site, member.table] = max(key, self._tables.get((site, member.table), key))
         if int(number) > self._numbers.get(site, 0):
             self._numbers[site] = int(number)
-            self.sites[site], self._entries[site] = (
-                member,
-                Entry(
-                    number=int(number),
-                    digest=sha256(value)[:16],
-                    rows=member.rows,
-                    most_rows=member.most_rows,
-                ),
-            )
+            self.sites[site] = member
+            self._entries[site] = Entry(number=int(number), digest=sha256(value)[:16], rows=member.rows)
+            self._judge_registration(site)
             self._standing[site] = standing_of(member)
             self._bounds[site] = LRUCache(_BOUNDS_KEPT)
             self._note_change(site)
+
+    def _judge_registration(self, site: str) -> None:
+        """A restore may have lost a later one, so until the site registers again its largest size counts."""
+        member, most_rows = self.sites[site], self.sites[site].most_rows
+        if member.era != self.era and self.most_rows.get(site, 0) > as_noted(_most_table_rows(member)):
+            most_rows = self.most_rows[site]
+        is_stale = member.era != self.era or member.protocol < PROTOCOL
+        self._entries[site] = replace(self._entries[site], most_rows=most_rows, is_stale=is_stale)
+        self._chosen.clear()
 
     def _note_change(self, site: str) -> None:
         is_out = self._is_out(site)
@@ -258,6 +274,7 @@ class Roster:
         (self.unprofiled.add if is_unprofiled else self.unprofiled.discard)(site)
         self._columns = None
         self._registered.clear()
+        self._hospitals.clear()
         self._chosen.clear()
 
     def _is_out(self, site: str) -> bool:
@@ -286,28 +303,34 @@ class Roster:
         return {site: member for site, member in self.sites.items() if site not in self.withdrawn}
 
     def chosen_by(self, question: Question) -> Chosen:
-        if (key := (question.sites, question.is_omop)) not in self._chosen:
-            members = {site: each for site, each in self.members().items() if question.includes(site)}
+        if (key := question.sites) not in self._chosen:
+            members = filter(question.includes, self.members())
             participants = {site: self.uncounted(site, Participant(0)) for site in members}
-            members = {site: each for site, each in members.items() if each.is_omop == question.is_omop}
-            declared = {site: each.declared for site, each in members.items() if each.declared}
-            guesses = {site: each.guesses for site, each in members.items()}
             self._chosen[key] = Chosen(
-                participants,
-                records.encode(ParticipantList(participants=participants)),
-                Hospitals(self.among(members), declared, guesses) if members else None,
+                participants, records.encode(ParticipantList(participants=participants))
             )
         return self._chosen[key]
+
+    def hospitals(
+        self, sites: Collection[str], earlier: Mapping[str, SiteMembership], *, is_omop: bool
+    ) -> Hospitals:
+        """Those with this kind of source. One that withdraws keeps its vote, so the others' units stand."""
+        key = frozenset(sites), is_omop, frozenset((site, each.table) for site, each in earlier.items())
+        if key not in self._hospitals:
+            members = {site: earlier.get(site) or self.sites[site] for site in sites}
+            members = {site: each for site, each in members.items() if each.is_omop == is_omop}
+            declared = {site: each.declared for site, each in members.items() if each.declared}
+            guesses = {site: each.guesses for site, each in members.items()}
+            self._hospitals[key] = Hospitals(self.profiles_of(members, earlier), declared, guesses)
+        return self._hospitals[key]
 
     def uncounted(
         self, site: str, participant: Participant, pinned: SiteMembership | None = None
     ) -> Participant:
         """The participant at the size of the earlier table that it is `pinned` to, or else of its latest."""
         member = pinned or self.sites[site]
-        rows, date = (
-            _most_table_rows(member),
-            participant.extract_date if participant.pin else member.extract_date,
-        )
+        rows = max(_most_table_rows(member), 0 if pinned else self.entry(site).most_rows or 0)
+        date = participant.extract_date if participant.pin else member.extract_date
         return replace(participant, rows=rows, table_rows=rows, extract_date=date)
 
     def bounding(
@@ -319,12 +342,18 @@ class Roster:
         dictionary: Dictionary = NOTHING_DECLARED,
     ) -> Callable[[], Participants]:
         """Work for any thread. It gives each site an upper bound on the cohort in its latest table, or in
-        the `earlier` one that it is pinned to.
+        the `earlier` one that it is pinned to. A stale registration may describe other rows than the site
+        will read, so it bounds nothing.
 
         Cohorts and absences recur, so the bounds are kept. A new one usually takes a millisecond.
         """
         registered = self.among(participants)
         wholes = {site: self.uncounted(site, participants[site], earlier.get(site)) for site in sites}
+        sites = [
+            site
+            for site in sites
+            if (earlier[site].protocol == PROTOCOL if site in earlier else not self.entry(site).is_stale)
+        ]
         if question.is_omop:
             members = {site: earlier.get(site) or self.sites[site] for site in sites}
             return partial(_bounded_by_concepts, design_of(question), members, wholes)
@@ -333,7 +362,7 @@ class Roster:
             latest[site] = standing_of(earlier[site]), earlier[site].pairs, LRUCache(1)
 
         def work() -> Participants:
-            selection, bounded = selection_of(question), {}
+            selection, bounded = selection_of(question), dict(wholes)
             trusted = trusted_columns(selection, registered.declaring(dictionary))
             for site, (standing, stored_pairs, known) in latest.items():
                 key = sha256(canonical_json([selection, columns := trusted(site, standing)]))
@@ -354,6 +383,14 @@ class Roster:
         if (members := frozenset(sites) - self.withdrawn) not in self._registered:
             self._registered[members] = RegisteredSites({site: self._standing[site] for site in members})
         return self._registered[members]
+
+    def profiles_of(self, sites: Collection[str], earlier: Mapping[str, SiteMembership]) -> RegisteredSites:
+        """Each site's `earlier` registration, or else its latest."""
+        if earlier.keys().isdisjoint(sites) and self.withdrawn.isdisjoint(sites):
+            return self.among(sites)
+        return RegisteredSites(
+            {site: standing_of(earlier[site]) if site in earlier else self._standing[site] for site in sites}
+        )
 
     async def superseded(self, participants: Participants, ledger: Ledger) -> dict[str, SiteMembership]:
         """For each participant that is pinned to an earlier table, that table's registration."""

@@ -45,8 +45,13 @@ class Hospitals:
         self._sites, self._declared, self._of_loading = sites, declared, of_loading
         self._entry, self._doubts = _remembered(self._declared_entry), _remembered(self._doubts_of)
 
-    def with_declarations(self, question: Question, entries: Dictionary) -> Dictionary:
-        """A hospital's word on its own table comes before the network's, but for the dictionary's `at`."""
+    def with_declarations(
+        self, question: Question, entries: Dictionary, *, breaks_ties: bool = False
+    ) -> Dictionary:
+        """A hospital's word on its own table comes before the network's, but for the dictionary's `at`.
+
+        Raises StudyError if as many declare one unit as another, unless it `breaks_ties`.
+        """
         if not question.intake.is_mapped or not self._declared:
             return entries
         study, columns = _Uses(question), {}
@@ -54,7 +59,8 @@ class Hospitals:
             # A study that tests for a blank says itself what one means, so none may become zero.
             wanted = ("zero",) * (column not in study.tested_for_blanks)
             wanted += ("unknown", "none") * study.reads_blanks(column)
-            columns[column] = self._entry(column, entries.entry(column), column in study.scaled, wanted)
+            is_scaled = column in study.scaled and not breaks_ties
+            columns[column] = self._entry(column, entries.entry(column), is_scaled, wanted)
         rows = {site: self._declared.get(site, _NOTHING).row or entries.row for site in self._sites.sites}
         row, row_at = _usual(rows)
         return structs.replace(entries, columns=columns, row=row, row_at=row_at).about(columns)

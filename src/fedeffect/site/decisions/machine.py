@@ -6,6 +6,8 @@ Only an exchange gives the lease. A poll, a failure or a silence can only take i
 import math
 from typing import Literal
 
+from msgspec.structs import replace
+
 from fedeffect.site.decisions.local_log import LocalLog
 from fedeffect.site.decisions.watch import Watch
 from fedeffect.wire.decisions import Exchange, Exchanged, Lease, Size, Tally, names, place_of
@@ -118,11 +120,10 @@ class Machine:
     def _witness(self, tally: Tally | None) -> None:
         """One coordinator may be behind another."""
         if tally and self._tally and tally.era == self._tally.era:
-            tally = Tally(
-                era=tally.era,
+            tally = replace(
+                max(tally, self._tally, key=lambda each: each.sites or 0),
                 decisions=max(self._tally.decisions, tally.decisions),
                 revocations=max(self._tally.revocations, tally.revocations),
-                sites=max(self._tally.sites, tally.sites),
             )
         self._tally = tally or self._tally
 

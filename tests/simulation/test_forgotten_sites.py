@@ -1,0 +1,103 @@
+"""After a restore or an upgrade, what is not known of a site counts in the most cautious way."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fedeffect.coordinator.state import records
+from fedeffect.site.decisions.machine import Machine
+from fedeffect.wire import api, site_api
+from fedeffect.wire.decisions import Exchange, Size
+from tests.coordinator.toy import COLUMNS, Caller
+from tests.simulation.test_decisions import begin, restore, restore_on
+from tests.simulation.world import simulate
+from tests.worlds.wards import study
+
+
+def coordinator_of(world):
+    return world.pick().run.coordinator
+
+
+async def exchange(world, site, **fields):
+    said = Exchange(place=site, node=f"{site}.1", **fields)
+    return await Caller(world, site).call(lambda c: c.sites.decisions.exchange(site, said), 5)
+
+
+async def register(world, site, rows):
+    offer = site_api.Registration(rows=rows, most_rows=rows, columns=COLUMNS, protocol=api.PROTOCOL)
+    return (await Caller(world, site).call(lambda c: c.sites.register(site, offer), 5)).entry
+
+
+@pytest.mark.parametrize("told_by", ["the homes", "the site"])
+def test_a_table_that_grew_after_the_backup_counts_at_its_new_size(told_by):
+    async def scenario(world):
+        await begin(world)
+        await register(world, "grown", 300)
+        await asyncio.sleep(2)
+        backup, homes = world.pick().image(), {name: home.read() for name, home in world.homes.items()}
+        await register(world, "grown", 6000)
+        await asyncio.sleep(2)
+        await (restore(world, backup) if told_by == "the homes" else restore_on(world, backup, homes))
+        await asyncio.sleep(3)
+        if told_by == "the site":
+            await exchange(world, "grown", registered=Size(rows=6000, most_rows=6000))
+            await asyncio.sleep(1)
+        roster, question = coordinator_of(world).components.ledger_cache.roster, study().question()
+        participants = roster.chosen_by(question).participants
+        assert roster.bounding(question, ["grown"], participants, {})()["grown"].rows == 6000
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("event", ["restore", "upgrade"])
+def test_a_site_is_asked_to_register_again(event):
+    """It does so whenever its entry is not the one that it was given."""
+
+    async def scenario(world):
+        await begin(world)
+        if event == "restore":
+            given = await register(world, "north", 300)
+            await asyncio.sleep(1)
+            await restore(world, world.pick().image())
+        else:
+            old = records.SiteMembership(rows=300, extract_date=None, columns=msgspec.Raw(b"[]"))
+            await coordinator_of(world).components.ledger.create(
+                records.site_key("north", 1), records.encode(old)
+            )
+        await asyncio.sleep(3)
+        entry = coordinator_of(world).components.ledger_cache.roster.entry("north")
+        assert entry.is_stale and (event == "upgrade" or entry != given)
+        assert event == "restore" or not (await register(world, "north", 300)).is_stale
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("trouble", ["a newcomer", "a newcomer and a second restore", "old witnesses"])
+def test_a_hospital_that_only_the_witnesses_had_heard_of_is_listed(monkeypatch, trouble):
+    def as_in_060(self, local_log, request=Machine.request):
+        said = request(self, local_log)
+        return replace(said, tally=said.tally and replace(said.tally, sites=msgspec.UNSET, names=""))
+
+    if trouble == "old witnesses":
+        monkeypatch.setattr(Machine, "request", as_in_060)
+
+    async def scenario(world):
+        await begin(world)
+        backup, homes = world.pick().image(), {name: home.read() for name, home in world.homes.items()}
+        await exchange(world, "lost")
+        await asyncio.sleep(12)
+        await restore_on(world, backup, homes)
+        if trouble != "old witnesses":
+            await exchange(world, "new")
+        await asyncio.sleep(15)
+        if "second" in trouble:
+            await restore(world, backup)
+            await asyncio.sleep(15)
+        assert not coordinator_of(world).restores.may_serve()
+        await Caller(world, "operator").call(lambda c: c.restores.confirm(["lost"]), 5)
+        await asyncio.sleep(2)
+        assert "lost" in coordinator_of(world).components.ledger_cache.roster.members()
+
+    simulate(scenario, 0, sizes=(3,))
