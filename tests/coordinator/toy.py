@@ -123,6 +123,9 @@ class ListAnswerLog:
         self.shelves.setdefault(round.study, []).extend(e for e in self.entries if e.round == round)
         self.drop(round)
 
+    async def add_to_shelf(self, entries):
+        self.shelves.setdefault(entries[0].round.study, []).extend(entries)
+
     async def shelved(self, round):
         return self.shelves.get(round.study, []) + [e for e in self.entries if e.round == round]
 

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.state import records
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import api, site_api
@@ -99,5 +100,24 @@ def test_a_hospital_that_only_the_witnesses_had_heard_of_is_listed(monkeypatch, 
         await Caller(world, "operator").call(lambda c: c.restores.confirm(["lost"]), 5)
         await asyncio.sleep(2)
         assert "lost" in coordinator_of(world).components.ledger_cache.roster.members()
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+def test_an_authority_that_lacks_a_site_does_not_overrule_the_witnesses_unasked():
+    async def scenario(world):
+        await begin(world)
+        backup, homes = world.pick().image(), {name: home.read() for name, home in world.homes.items()}
+        await exchange(world, "lost")
+        await asyncio.sleep(12)
+        await restore_on(world, backup, homes)
+        await asyncio.sleep(15)
+        with pytest.raises(Denied, match="A site is still missing"):
+            await Caller(world, "operator").call(lambda c: c.restores.confirm(), 5)
+        await asyncio.sleep(2)
+        assert not coordinator_of(world).restores.may_serve()
+        await Caller(world, "operator").call(lambda c: c.restores.confirm(accepts_loss=True), 5)
+        await asyncio.sleep(2)
+        assert coordinator_of(world).restores.may_serve()
 
     simulate(scenario, 0, sizes=(3,))

@@ -15,6 +15,7 @@ from fedeffect.coordinator.cluster.segments import Segments
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
 from fedeffect.coordinator.scheduling.driver import Driver
+from fedeffect.coordinator.scheduling.envelopes import EnvelopeCopier
 from fedeffect.coordinator.scheduling.openings import Opener
 from fedeffect.coordinator.scheduling.retention import keep_tidy, shed_answers
 from fedeffect.coordinator.scheduling.stages import Stages
@@ -57,7 +58,10 @@ class Coordinator:
         ledger_cache = LedgerCache(ledger, answer_store.entries, self._on_stage)
         presence = Presence(lambda: len(ledger_cache.roster.sites), now())
         health_monitor = HealthMonitor(
-            ledger, calendar, lambda: compute.fault or self.keeper.fault, presence.streams
+            ledger,
+            calendar,
+            lambda: compute.fault or self.keeper.fault or self._copier.fault,
+            presence.streams,
         )
         self.gossip = Gossip(run, ledger, answer_store, presence, health_monitor)
         seats = Seats(ledger, key_pair, kept_seat)
@@ -86,6 +90,7 @@ class Coordinator:
         self.series = SeriesService(self.components, self.studies)
         self.network = NetworkService(self.components)
         self.dictionary = DictionaryService(self.components)
+        self._copier: EnvelopeCopier = EnvelopeCopier(self.components)
         self._driver = Driver(self.components, self._tell_sites)
 
     async def run(self) -> None:
@@ -94,6 +99,7 @@ class Coordinator:
             group.create_task(self.components.ledger_cache.follow())
             group.create_task(despite_shortages(self.restores.run))
             group.create_task(self._drive())
+            group.create_task(despite_shortages(self._copy_envelopes))
             group.create_task(despite_shortages(lambda: keep_tidy(self.components)))
             group.create_task(despite_shortages(lambda: shed_answers(self.components)))
             group.create_task(despite_shortages(self._driver.note_ages))
@@ -107,6 +113,10 @@ class Coordinator:
         """No study moves while the ledger may lack a withdrawal that a home still holds."""
         await self.restores.has_settled.wait()
         await self._driver.run()
+
+    async def _copy_envelopes(self) -> None:
+        await self.restores.has_settled.wait()
+        await self._copier.run()
 
     def _on_stage(self, before: OpenStudy | None, after: OpenStudy | None) -> None:
         for study in filter(None, (before, after)):

@@ -130,6 +130,17 @@ def covered(request: Message, summary: Message) -> int:
     return cohort_rows(summary)
 
 
+def profile_weight(request: Message) -> float | None:
+    """If `covered` gives only what matching or trimming leaves: what a row in Profile counts for instead."""
+    header = header_of(request)
+    if header.step != "score":
+        return None
+    plan = pooled.PooledScore.read(request).plan
+    if not (header.question.trim or plan.has_unmatched):
+        return None
+    return 1 / plan.rows_each if header.question.counts_episodes else 1.0
+
+
 def cohort_rows(summary: Message) -> int:
     """The size of the site's cohort, from a Profile or a Score summary."""
     return int(summary.arrays["rows"].sum())

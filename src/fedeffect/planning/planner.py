@@ -24,6 +24,7 @@ from fedeffect.planning.cohort.unheard import Conversion, Unheard, conversions
 from fedeffect.planning.step import Step
 from fedeffect.planning.width import check_least_width
 from fedeffect.study.model import Question
+from fedeffect.study.outcomes import continuous_outcomes
 from fedeffect.study.roles import profile_sources
 
 
@@ -36,7 +37,7 @@ class _Standing(msgspec.Struct, frozen=True):
     conversions: tuple[Conversion, ...] = ()
     source_columns: tuple[SourceColumn, ...] = ()
     dated: tuple[int, ...] = ()
-    outcome_in_tables: Number | None = None
+    outcomes_in_tables: dict[str, Number] = {}
     concept_names: tuple[ConceptName, ...] = ()
     people: dict[str, int] = {}
     """Of each site that was heard, if any was not and tables are made for the study."""
@@ -68,9 +69,9 @@ def first_step(question: Question, registered: RegisteredSites | None = None, dr
     sources = map(chosen.source, profile_sources(question))
     standing = replace(standing, columns=columns, unheard=unheard, conversions=converted)
     standing = replace(standing, source_columns=tuple(filter(None, sources)), dated=dated)
-    if question.outcome_type == "continuous" and (whole := chosen.agreed(question.outcome, measured=True)):
-        assert isinstance(whole.column, Number)
-        standing = replace(standing, outcome_in_tables=whole.column)
+    wholes = {name: chosen.agreed(name, measured=True) for name in continuous_outcomes(question)}
+    numbers = {name: each.column for name, each in wholes.items() if each and isinstance(each.column, Number)}
+    standing = replace(standing, outcomes_in_tables=numbers)
     counts_only = dry_run or standing.columns is not None
     header = Header(
         "profile", question, standing.conventions, dictionary, counts_only=counts_only, dry_run=dry_run
@@ -122,10 +123,10 @@ def profiled(step: Step, summaries: Mapping[str, Message]) -> tuple[Header, dict
         header = replace(header, question=question)
     profiles, sizes = [*read.values()], {site: profile.rows for site, profile in read.items()}
     columns = standing.columns or AgreedColumns.of_cohort(question, profiles, unheard)
-    columns = replace(columns, outcome_in_tables=standing.outcome_in_tables)
+    columns = replace(columns, outcome_in_tables=standing.outcomes_in_tables.get(question.outcome))
     may_lack_outcomes = any(site.may_lack_outcomes for site in standing.unheard)
     encoding = columns.encoding(header, profiles, may_lack_outcomes, standing.dated)
-    encoding = replace(encoding, others=agree_secondary(header, profiles))
+    encoding = replace(encoding, others=agree_secondary(header, profiles, standing.outcomes_in_tables))
     header = replace(
         header, conventions=standing.conventions, counts_only=False, room=None, encoding=encoding
     )

@@ -14,6 +14,7 @@ Whatever is not settled so waits for a person. journal/witnessed-restores.md has
     restored/ERA/tally/HASH         what some site had heard before the restore
     restored/ERA/witness/SITE       that site has a tally from before, though the homes had forgotten it
     restored/ERA/enrolled/HASH      the sites that the authority has enrolled
+    restored/ERA/accepted/COUNT     an operator goes on, though of so many sites some cannot be named
     restored/ERA/remembered/NAME    the ledger has every revocation that this coordinator's machine remembers
     restored/ERA/heard              enough sites have called to go by their tallies
     restored/ERA/confirmed/COUNT    the authority has given its revocations, knowing of tallies up to so many
@@ -50,6 +51,10 @@ EVERY_SITE = "."
 STILL_MISSING = (
     "A revocation is still missing: the sites had heard of more than this authority knows. Use a later copy "
     "of it. If there is none, add --accept-loss, check `network members` at once, and revoke again."
+)
+SITE_MISSING = (
+    "A site is still missing: the sites had heard of more than this authority has enrolled. Use a later copy "
+    "of it. If there is none, add --accept-loss. Studies then go on without that hospital until it calls."
 )
 _AGAIN = "/again"
 
@@ -101,6 +106,10 @@ class _Evidence(NamedTuple):
     revocations: int = 0
     """The most that any witness had heard of."""
     lists_every_site: bool = False
+    sites: int = 0
+    """The most that any witness had heard of."""
+    lacks_sites: bool = False
+    """Not even the authority knows so many, and no operator has accepted that."""
 
 
 class Restores:
@@ -203,7 +212,11 @@ class Restores:
             raise Denied(409, STILL_MISSING)
         if self._restored:
             await self._write(self._key(f"enrolled/{_digest_of(enrolled)}"), canonical_json(sorted(enrolled)))
-            await self._list_enrolled()
+            if self._evidence().lacks_sites:
+                if not accepts_loss:
+                    raise Denied(409, SITE_MISSING)
+                await self._write(self._key(f"accepted/{self._evidence().sites}"))
+        await self._list_enrolled()
         await self._write(self._key(f"confirmed/{heard}"))
 
     async def remember(self) -> None:
@@ -261,8 +274,11 @@ class Restores:
     async def _list_enrolled(self) -> None:
         """Unless the witnesses show that none is missing. One that calls late may overturn that."""
         if self._restored and not self._evidence().lists_every_site:
-            for _, value in self._ledger_cache.view.scan(self._key("enrolled/")):
-                await self._list(msgspec.json.decode(value, type=list[str]))
+            await self._list(self._enrolled())
+
+    def _enrolled(self) -> set[str]:
+        lists = (value for _, value in self._ledger_cache.view.scan(self._key("enrolled/")))
+        return {site for each in lists for site in msgspec.json.decode(each, type=list[str])}
 
     async def _doubt(self, name: str, sites: set[str]) -> None:
         doubt = Decision(kind="doubt", name=name, content=b"%d" % self._components.calendar())
@@ -276,24 +292,37 @@ class Restores:
         if self._read.as_of != (case := (self._era, view.position, revocations)):
             tallies = [msgspec.json.decode(value, type=Tally) for _, value in view.scan(self._key("tally/"))]
             heard = max((each.revocations for each in tallies), default=0)
-            confirmed = [int(key.rpartition("/")[2]) for key in view.keys(self._key("confirmed/"))]
-            lists_every_site = self._is_watched() and self._knows_the_sites_of(tallies)
+            confirmed = [*map(int, self._listed("confirmed/"))]
+            sites = max((each.sites or 0 for each in tallies), default=0)
+            lists_every_site = self._is_watched() and self._knows_the_sites_of(tallies, sites)
+            lacks_sites = not lists_every_site and self._cannot_name(sites)
             coordinators = self._restored.coordinators if self._restored else ()
             is_proved = lists_every_site and all(self._has(f"remembered/{name}") for name in coordinators)
-            is_whole = bool(confirmed or is_proved) and heard <= max([revocations, *confirmed])
+            is_whole = (
+                bool(confirmed or is_proved) and heard <= max([revocations, *confirmed]) and not lacks_sites
+            )
             is_final = bool(confirmed) or self._has("heard")
-            self._read = _Evidence(case, tuple(tallies), is_whole, is_final, heard, lists_every_site)
+            self._read = _Evidence(
+                case, tuple(tallies), is_whole, is_final, heard, lists_every_site, sites, lacks_sites
+            )
         return self._read
 
-    def _knows_the_sites_of(self, tallies: Collection[Tally]) -> bool:
+    def _knows_the_sites_of(self, tallies: Collection[Tally], most: int) -> bool:
         """Whether the sites from before the restore are, by name, the most that any witness had heard of."""
-        most = max((each.sites or 0 for each in tallies), default=0)
         if self._restored is None or self._restored.sites is None:  # an earlier release's verdict stands
             return most <= len(self._roster.machines)
-        witnesses = (key.rpartition("/")[2] for key in self._ledger_cache.view.keys(self._key("witness/")))
         named = {each.names for each in tallies if each.sites == most and each.names}
         are_counted = all(each.sites is not msgspec.UNSET for each in tallies)
-        return are_counted and named == {_digest_of({*self._restored.sites, *witnesses})}
+        return are_counted and named == {_digest_of({*self._restored.sites, *self._listed("witness/")})}
+
+    def _cannot_name(self, sites: int) -> bool:
+        if self._restored is None or self._restored.sites is None:
+            return False
+        named = {*self._restored.sites, *self._listed("witness/"), *self._roster.sites, *self._enrolled()}
+        return sites > max([len(named), *map(int, self._listed("accepted/"))])
+
+    def _listed(self, folder: str) -> list[str]:
+        return [key.rpartition("/")[2] for key in self._ledger_cache.view.keys(self._key(folder))]
 
     async def _review_doubts(self) -> None:
         """Ends the doubts that the evidence answers, or raises them again if a late witness knew more."""

@@ -45,6 +45,7 @@ class EncodedStep:
     asked: tuple[str, ...] | None
     final: bool
     sealed: bool = False
+    profile_weight: float | None = None
 
 
 @dataclass(frozen=True)

@@ -42,7 +42,7 @@ from fedeffect.messages.protocol import ImpossibleTotal, NonContributor, NotEsti
 from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.sealed import Label, is_sealed
 from fedeffect.messages.sections import answered
-from fedeffect.messages.summaries import has_sums, sealed_layout
+from fedeffect.messages.summaries import has_sums, profile_weight, sealed_layout
 from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.planner import first_step, next_step
 from fedeffect.planning.step import Step
@@ -231,7 +231,7 @@ def bundle(
 def _plan(step: Step) -> EncodedStep:
     request, memo = step.request.encode(), step.memo.encode()
     sealed = has_sums(step.request)
-    return EncodedStep(step.name, request, memo, step.asked, step.final, sealed)
+    return EncodedStep(step.name, request, memo, step.asked, step.final, sealed, profile_weight(step.request))
 
 
 @lru_cache(maxsize=4)

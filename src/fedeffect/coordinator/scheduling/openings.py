@@ -253,7 +253,7 @@ class Opener:
     ) -> dict[Batch, Vector]:
         parcels, shares = self._parcels(active), dict[Batch, Vector]()
         lacking = [site for batch in batches for site in batch.sites if site not in parcels]
-        parcels = {**await self._recall(active, lacking), **parcels}
+        parcels = {**await self.recall(active, lacking), **parcels}
         for page in pages(batches, max(PAGE_NUMBERS // sum(sealed.words), 1)):
             shares |= await self._gather(active, scope, page, sealed, parcels, probes)
         return shares
@@ -309,7 +309,8 @@ class Opener:
         entries = self._answer_store.entries(active.key).values()
         return {entry.site: entry.parcel for entry in entries if entry.parcel}
 
-    async def _recall(self, active: ActiveStudy, sites: Sequence[str]) -> Parcels:
+    async def recall(self, active: ActiveStudy, sites: Sequence[str]) -> Parcels:
+        """These sites' envelopes, from whichever coordinators have them."""
         assert active.key is not None
         mesh, found = self._ledger.mesh, dict[str, Parcel]()
         for holder in sorted(

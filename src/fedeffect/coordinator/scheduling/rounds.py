@@ -147,6 +147,26 @@ def close(participants: Participants, answers: Mapping[str, Answer]) -> Particip
     return closed
 
 
+def before_matching(round: Round, participant: Participant, rows: int | None) -> int | None:
+    """What a summary of so many rows counts for, since any other site counts at its whole cohort.
+
+    A site that missed Profile has told no more than these, which can only understate the share covered.
+    """
+    if round.profile_weight is None or rows is None or participant.table_rows:
+        return rows
+    return max(rows, int(participant.rows * round.profile_weight))
+
+
+def understated(
+    rule: Coverage, round: Round, participants: Participants, answers: Mapping[str, Answer]
+) -> set[str]:
+    """The sites that have told only their matched rows, if their whole cohorts might meet the rule."""
+    untold = {site for site, answer in answers.items() if answer.summary and participants[site].table_rows}
+    hoped = {**answers, **dict.fromkeys(untold, Answer())}
+    is_hopeful = round.profile_weight and decide(rule, round, participants, hoped, math.inf).action != "fail"
+    return untold if is_hopeful else set()
+
+
 def with_unfit(round: Round, participants: Participants) -> Participants:
     """Notes the refusals of a closed round that rest on this study's rows, and so hold for good.
 

@@ -178,6 +178,10 @@ class Stages:
                 round, participants = renewed
             if round.final and (misfit := await self._misfit_of_answers(active, participants)):
                 await self._replace_plan(active, round, participants, closing, misfit)
+            elif closing.failure and (
+                untold := rounds.understated(active.rule, round, closing.participants, closing.answers)
+            ):
+                await self._plan_again(active, participants, Misfit(untold, ["size"]))
             elif closing.failure:
                 await self._fall_short(active, closing, closing.failure, silent & self._roster.unprofiled)
             elif active.submitted.dry_run:
@@ -377,7 +381,9 @@ class Stages:
             state="pending",
             participant_list=participant_list,
             age_s=_age_s(active),
-            round=replace(round, follows_suppressed=is_suppressed and plan.final),
+            round=replace(
+                round, follows_suppressed=is_suppressed and plan.final, profile_weight=plan.profile_weight
+            ),
             missed_planning=tuple(sorted(missed)),
             unsealed=active.stage.unsealed,
             plans=active.stage.plans,

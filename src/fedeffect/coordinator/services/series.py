@@ -5,6 +5,7 @@ shows which members it lacks, and repeating it queues just those.
 """
 
 import asyncio
+import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import partial
@@ -23,6 +24,7 @@ from fedeffect.coordinator.services.figures import of_counts, of_estimate
 from fedeffect.coordinator.services.studies import StudyLookup, StudyService, Turn
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
+from fedeffect.coordinator.state.earlier_defaults import as_stored_up_to_060
 from fedeffect.dictionary.guesses import ListedGuess
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger.interface import MAX_VALUE_BYTES
@@ -113,8 +115,9 @@ class SeriesService:
                 value = whole
             value = await self._components.ledger.create(SERIES + id, value)
         stored = msgspec.json.decode(value, type=_Listed)
-        is_same = stored.studies == digest or await self._queued_digest(id, stored) == digest
-        if not is_same or stored.dry_run != listed.dry_run:
+        if stored.studies != digest:
+            members = await self._as_begun_by_an_earlier_release(id, stored, members)
+        if not members or stored.dry_run != listed.dry_run:
             raise Denied(
                 409, f"The key {submission.key!r} already names another series, {id}. Use a new key."
             )
@@ -238,17 +241,32 @@ class SeriesService:
             await asyncio.sleep(0)  # a large series takes a while, and other calls go on
         return known
 
-    async def _queued_digest(self, id: str, listed: _Listed) -> str | None:
-        """The hash that this release gives a series, which an earlier one may have queued with other keys."""
-        view = await self._components.ledger_cache.sync()
-        studies = {}
+    async def _as_begun_by_an_earlier_release(
+        self, id: str, listed: _Listed, members: list[SeriesMember]
+    ) -> list[SeriesMember]:
+        """The members with the defaults that the series began with, or none if it is another series.
+
+        An earlier release hashed other keys, so the studies that it has queued are compared instead.
+        """
+        view, queued = await self._components.ledger_cache.sync(), {}
         for entry in listed.members:
-            study = records.study_id(listed.owner, _key(id, entry.name))
-            if view.get(records.STUDIES + study) is None:
-                return None
-            definition = self._studies.found(view, study).submitted.study
-            studies[entry.name] = msgspec.json.decode(definition, type=Study)
-        return await self._components.compute.aside(listed.owner, partial(_digest, studies))
+            if view.get(records.STUDIES + (study := records.study_id(listed.owner, _key(id, entry.name)))):
+                queued[entry.name] = self._studies.found(view, study).submitted
+        is_earlier = any(not each.protocol for each in queued.values())
+        if any(each.is_from_before_070 for each in queued.values()):
+            members = [dataclasses.replace(each, study=as_stored_up_to_060(each.study)) for each in members]
+
+        def is_same() -> bool:
+            stored = {name: msgspec.json.decode(each.study, type=Study) for name, each in queued.items()}
+            given = {each.name: each.study for each in members}
+            if _digest(given) == listed.studies:
+                return True
+            if given.keys() != {entry.name for entry in listed.members}:
+                return False
+            is_comparable = is_earlier or stored.keys() == given.keys()
+            return is_comparable and _digest(stored) == _digest({name: given[name] for name in stored})
+
+        return members if await self._components.compute.aside(listed.owner, is_same) else []
 
     async def _check(self, owner: str, members: list[SeriesMember]) -> None:
         """Checks every member before any is queued."""

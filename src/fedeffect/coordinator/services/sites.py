@@ -16,6 +16,7 @@ from fedeffect.coordinator.cluster.presence import hold_among
 from fedeffect.coordinator.cluster.restores import Restores
 from fedeffect.coordinator.components import Components
 from fedeffect.coordinator.compute.interface import Compute
+from fedeffect.coordinator.scheduling import rounds
 from fedeffect.coordinator.services import receipts
 from fedeffect.coordinator.services.decisions import DecisionService
 from fedeffect.coordinator.services.denied import Denied
@@ -225,6 +226,7 @@ class SiteService:
                 await self._check_afresh(sender)
                 raise Denied(409, f"{site} answered earlier rounds from another version of its table.")
             body, summary, rows = await self._inspected(active.stage.round, site, arriving, round.study)
+            rows = rounds.before_matching(active.stage.round, active.participants[site], rows)
             answer = Answer(
                 summary, None, rows, pin, extract, active.stage.round.sealed and not parcel, stopgap
             )

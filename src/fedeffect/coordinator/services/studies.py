@@ -17,6 +17,7 @@ from fedeffect.coordinator.services.denied import Denied
 from fedeffect.coordinator.services.room import ANY_SITE, check_room
 from fedeffect.coordinator.state import records
 from fedeffect.coordinator.state.archive import ArchiveEntry
+from fedeffect.coordinator.state.earlier_defaults import as_stored_up_to_060
 from fedeffect.coordinator.state.editions import latest_edition
 from fedeffect.coordinator.state.records import Stage, Submitted
 from fedeffect.coordinator.waiting import now
@@ -81,6 +82,8 @@ class StudyService:
             raise Denied(400, str(error)) from error
         found = await self.find(id)
         stored = await self._compute.aside(owner, partial(folded, _definition(found)))
+        if found.submitted.is_from_before_070:
+            stored, study = as_stored_up_to_060(stored), as_stored_up_to_060(study)
         if (stored, found.submitted.dry_run) != (study, submission.dry_run):
             raise Denied(409, f"The key {submission.key!r} already names another study, {id}. Use a new key.")
         return await self._shown(found)
@@ -280,6 +283,7 @@ class StudyService:
                 series=series,
                 series_size=series_size,
                 dictionary=entries,
+                protocol=api.PROTOCOL,
             )
             await self._components.ledger.create(
                 records.STUDIES + id, records.encode(submitted), [participant_list]

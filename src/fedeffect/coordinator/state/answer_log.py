@@ -31,19 +31,16 @@ class FileAnswerLog:
         return _entries(sorted(self._folder.glob("*.jsonl")))
 
     async def secure(self, entries: Sequence[AnswerEntry]) -> None:
+        await self._write(self._path(entries[0].round), entries)
+
+    async def add_to_shelf(self, entries: Sequence[AnswerEntry]) -> None:
+        await self._write(self._shelves / entries[0].round.study / "copied.jsonl", entries)
+
+    async def _write(self, path: Path, entries: Sequence[AnswerEntry]) -> None:
         try:
-            await asyncio.wrap_future(self._thread.submit(self._append, entries))
+            await asyncio.wrap_future(self._thread.submit(_append, path, entries))
         except OSError as error:
             raise Unavailable(f"a coordinator's disk failed: {error.strerror}") from error
-
-    def _append(self, entries: Sequence[AnswerEntry]) -> None:
-        if not self._folder.is_dir():
-            self._folder.mkdir()
-            sync_path(self._folder.parent)
-        with (path := self._path(entries[0].round)).open("ab") as file:
-            file.writelines(b"\n" + _line(msgspec.json.encode(entry)) for entry in entries)
-        sync_path(path)
-        sync_path(self._folder)
 
     def drop(self, round: RoundKey) -> None:
         self._thread.submit(self._path(round).unlink, missing_ok=True)
@@ -70,6 +67,17 @@ class FileAnswerLog:
 
     def _path(self, round: RoundKey) -> Path:
         return self._folder / f"{round.study}-{round.number}.jsonl"
+
+
+def _append(path: Path, entries: Sequence[AnswerEntry]) -> None:
+    for folder in reversed(path.parents[:3]):
+        if not folder.is_dir():
+            folder.mkdir()
+            sync_path(folder.parent)
+    with path.open("ab") as file:
+        file.writelines(b"\n" + _line(msgspec.json.encode(entry)) for entry in entries)
+    sync_path(path)
+    sync_path(path.parent)
 
 
 def _entries(paths: Iterable[Path]) -> Iterator[AnswerEntry]:

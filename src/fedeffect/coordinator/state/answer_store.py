@@ -75,6 +75,9 @@ class AnswerLog(Protocol):
     def shelve(self, round: RoundKey) -> None:
         """Keeps the round's entries so far for `shelved` alone. A later version may need their envelopes."""
 
+    async def add_to_shelf(self, entries: Sequence[AnswerEntry]) -> None:
+        """As `secure`, for `shelved` alone."""
+
     async def shelved(self, round: RoundKey) -> list[AnswerEntry]: ...
 
     async def shelved_studies(self) -> list[str]: ...

@@ -123,6 +123,12 @@ class Submitted(StoredRecord, frozen=True, kw_only=True):
     """The network's entries for its columns when it was submitted."""
     guesses: tuple[ListedGuess, ...] | msgspec.UnsetType = msgspec.UNSET
     """Only release 0.7.0 stored these here, and it added the hospitals' declarations to `dictionary`."""
+    protocol: int = 0
+    """The coordinator's, from protocol 8 on."""
+
+    @property
+    def is_from_before_070(self) -> bool:
+        return not self.protocol and self.guesses is msgspec.UNSET
 
 
 class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -187,6 +193,9 @@ class Round(msgspec.Struct, frozen=True, omit_defaults=True):
     """Its request has a sealed layout."""
     follows_suppressed: bool = msgspec.field(default=False, name="scant")
     """It is Score, and the sealed totals of the round before were all under the floor."""
+    profile_weight: float | None = None
+    """If it is Score, and its summaries count only the rows that matching or trimming leaves: what each row
+    that a site counted in Profile stands for in the coverage rule."""
 
     @property
     def counts_cohorts(self) -> bool:

@@ -72,6 +72,7 @@ class Authoriser:
             metrics,
         )
         self._gossip, self._sites_turn = components.gossip, components.site_throttle
+        metrics.turns_analysts_away = self._turns_analysts_away
         self._app = web.Application()
         self._handlers: dict[routes.Route, tuple[Handler, bool]] = {}
         self._roots = [read_certificate(home.keys / name) for name in ("members.pem", "coordinators.pem")]
@@ -205,6 +206,14 @@ class Authoriser:
             if error.status == 404:
                 raise Unavailable(UNCONFIRMED) from error
             raise
+
+    def _turns_analysts_away(self) -> bool:
+        try:
+            self._marks.latest()
+            self._restores.require_revocations()
+        except Unavailable:
+            return True
+        return self._ledger_cache.may_be_old() and bool(self._ledger_cache.roster.members())
 
     async def _sync(self, caller: pki.Identity) -> None:
         if caller.role != "site":

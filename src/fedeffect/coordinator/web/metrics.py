@@ -21,6 +21,7 @@ class Metrics:
         )
         components = coordinator.components
         ledger_cache = components.ledger_cache
+        self.turns_analysts_away: Callable[[], bool] = lambda: False
         registry.register(SlowStudies(components))
 
         def oldest_pending_s() -> float:
@@ -30,7 +31,10 @@ class Metrics:
             )
 
         gauges: dict[str, tuple[str, Callable[[], float]]] = {
-            "ready": ("1 while this coordinator has a majority.", lambda: components.gossip.ready),
+            "ready": (
+                "1 while this coordinator has a majority, and serves analysts.",
+                lambda: components.gossip.ready and not self.turns_analysts_away(),
+            ),
             "coordinators_alive": (
                 "Coordinators heard, this one included.",
                 lambda: len(components.gossip.alive()),
