@@ -195,6 +195,9 @@ def test_a_network_that_has_gone_back_stops_until_it_is_restored(stack, study):
     for name in names:  # the site, which ran throughout, is the only one to carry a mark here
         eventually(lambda name=name: "has lost records" in str(ask(machines, name, "/v1/health")))
     assert ask(machines, "c2", path)[0] == 503
+    scrape = f"https://127.0.0.2:{machines.port}/metrics"
+    with urllib.request.urlopen(scrape, timeout=5, context=Home(Path("operator")).client_context()) as reply:
+        assert b"fedeffect_ready 0.0" in reply.read()
 
     machines.follow("fedeffect coordinator backup --home c1 --out backup")
     for name in names:

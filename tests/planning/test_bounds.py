@@ -24,6 +24,13 @@ def test_a_continuous_secondary_outcome_has_bounds_and_units_of_its_own():
     assert 4000 < cost.outcome_bounds.high < 20_000 and cost.outcome_bounds.cut is None
 
 
+def test_a_secondary_outcome_that_only_a_late_site_records_has_its_bounds_from_that_sites_profile():
+    sites = with_costs(3000, 3000, 2000)
+    del sites["site_0"]["cost"], sites["site_1"]["cost"]
+    found = run(sites, {"late": ["site_2"]}, secondary_outcomes=["cost"]).estimate
+    assert 4000 < found.secondary_outcomes["cost"].outcome_bounds.high < 20_000
+
+
 def test_a_secondary_outcomes_blanks_and_absurd_values_are_missing():
     sites = with_costs(3000, 2000)
     sites["site_1"]["cost"][:200] = np.nan

@@ -45,3 +45,11 @@ def test_a_bound_rests_only_on_columns_that_are_coded_as_the_others_are(fault):
     bound = roster.bounding(question, ["site_3"], roster.chosen_by(question).participants, {})()["site_3"]
     assert truth.sum() <= bound.rows <= (600 if fault == "none" else 3010)
     assert bound.table_rows >= 3000
+
+
+def test_a_profile_of_an_earlier_protocol_bounds_nothing():
+    roster, question = roster_of(wards(3000, 3000, 3000)), study(cohort="lab < 135").question()
+    earlier = msgspec.structs.replace(roster.sites["site_2"], protocol=PROTOCOL - 1)
+    roster.apply(roster.next_key("site_2"), records.encode(earlier))
+    bounded = roster.bounding(question, ["site_1", "site_2"], roster.chosen_by(question).participants, {})()
+    assert bounded["site_1"].rows < 600 and bounded["site_2"].rows >= 3000
