@@ -62,7 +62,7 @@ def test_each_patient_is_measured_as_the_rules_say(tmp_path):
     assert {
         each: cdm.values(table, each, *MEASURES, "followed_past_landmark") for each in expected
     } == expected
-    assert parse_study(STUDY).cohort == "prior_observation AND followed_past_landmark"
+    assert parse_study(STUDY).cohort == "prior_observation AND not_already_treated AND followed_past_landmark"
 
 
 @pytest.mark.parametrize(

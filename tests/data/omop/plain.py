@@ -87,6 +87,8 @@ def patient(database, person, document):
     else:
         given = [day - day0 for day in days(arms[1]) if day0 <= day <= day0 + landmark]
         columns |= {"treated": bool(given), "days_to_treatment": min(given, default=None)}
+        earlier = (each for each in matching(arms[1]) if each[2] < day0)
+        columns["not_already_treated"] = day0 not in covered_days(earlier)
 
     end = day0
     while end + 1 in observed and end - day0 < document["follow_up"]["horizon"]:
@@ -121,14 +123,14 @@ def patient(database, person, document):
         takes["days"] = len(window & covered_days(matching(lookback["concepts"])))
         columns[name] = takes[lookback["take"]]
 
-    arms = arms[1:] if "entry" in document else arms
-    arms += tuple(
-        document["concepts"][arm]["during"] for arm in arms if "during" in document["concepts"][arm]
+    given, drugs = (arms[1:], ()) if "entry" in document else ((), arms)
+    arms = drugs + tuple(
+        document["concepts"][arm]["during"] for arm in given + drugs if "during" in document["concepts"][arm]
     )
     history, seen = set(), []
     for record in records:
         table, concept, day = record[:3]
-        is_covariate = concept != 0
+        is_covariate = concept != 0 and not (day >= day0 and in_arms(sets, given, concept))
         if "covariate_days" not in design and day == day0:
             is_covariate &= table not in ("drug_exposure", "procedure_occurrence", "device_exposure")
         is_in_sight = observed >= {*range(day, day0)}

@@ -20,6 +20,7 @@ from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.fields import types
 from fedeffect.data.omop.history import WINDOW_BITS, Entries
 from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.tables import Flags, Picks, Tables
 from fedeffect.exact import native
 from fedeffect.study.omop.design import Design
@@ -46,6 +47,8 @@ def read_covariates(
         ORDER BY person, row"""
     ).values()
     [arms] = engine.arrays("FROM arms").values()
+    treatment = in_sets(design, design.arms[1:] if design.entry else ())
+    [given] = engine.arrays(f"SELECT concept FROM members WHERE {treatment}").values()
     histories, unmapped = Histories(engine, tables.store, rows), {}
     struck, outcomes = first_day_outcomes(engine, design)
     is_struck = np.isin(row, struck)
@@ -60,7 +63,12 @@ def read_covariates(
         known = np.maximum(known_on - 1, design.last_baseline_day(domain)).clip(max=last)
         days = day0 + np.maximum(observed_from, first), day0 + known
 
+        is_given = np.isin(concepts, given)
+
         def count(picks: Picks) -> tuple[Whole, Whole, Entries, Any]:
+            if last >= 0 and is_given.any():  # from day 0, such a record decides the arm
+                is_later = picks.days >= day0[picks.places][picks.owners]
+                picks = picks.only(~(is_later & is_given[picks.meanings]))
             if len(struck):  # such a record is no covariate, and only those who started have a choice with it
                 owners = picks.places[picks.owners]
                 is_outcome = is_struck[owners] & (picks.days == day0[owners])

@@ -107,13 +107,14 @@ def _add(
             SELECT *, 0::BIGINT AS result, true AS has_end, NULL::VARCHAR AS missed FROM matches LIMIT 0"""
     )
     lasting = design.lasting
+    ended = lasting | design.definitions.with_origins(design.arms[1:] if design.entry else ())
     is_ranked = any(each.position for each in design.concepts.values())
     discharges = {
         in_sets(design, [name]): ids for name, ids in resolved.destinations.items() if name in names
     }
     for domain in resolved.domains_of(names):
         table = cdm.EVENTS[domain]
-        lasts = domain in LAST_DAYS and domain in resolved.domains_of(lasting.intersection(names))
+        lasts = domain in LAST_DAYS and domain in resolved.domains_of(ended.intersection(names))
         read = [*_READ, *("last_day", "supply") * (lasts or domain == "visit")]
         read += cdm.DESTINATIONS * bool(discharges)
         rows = records_of(tables, domain, Among("concept", "SELECT concept FROM sought"), people, fields=read)
@@ -131,7 +132,7 @@ def _add(
             FROM {rows} WHERE (reason IS NULL OR {is_near}) AND person NOTNULL""",
             domain=DOMAINS.index(domain),
         )
-        if lasts:
+        if lasts and domain in resolved.domains_of(lasting.intersection(names)):
             check_ends(tables, table)
     for name in sorted(name for name in names if design.concepts[name].results):
         _judge_results(engine, tables, design, name)

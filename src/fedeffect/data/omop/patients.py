@@ -179,16 +179,25 @@ def _start_new_users(engine: Engine, design: Design) -> None:
 
 
 def _start_at_entry(engine: Engine, design: Design) -> None:
+    """An earlier episode of the treatment goes on while a refill would join it, even if none does."""
     entries = "SELECT person, min(day) FROM exposures WHERE is_first GROUP BY person"
+    gap = design.definitions.longest_gap(design.definitions.with_origins(design.arms[1:]))
     engine.run(
-        f"""CREATE TEMP TABLE starts AS
-        SELECT entries.person, day0, true AS is_one_drug, count(day) > 0 AS treated,
+        f"""CREATE TEMP TABLE starts AS WITH earlier AS (
+            SELECT person, day, max(max(last_day)) OVER (PARTITION BY person ORDER BY day) + $reach AS reached
+            FROM matches WHERE {in_sets(design, design.arms[1:])} GROUP BY person, day
+        ), entries AS (
+            SELECT own.person, day0, coalesce(reached < day0, true) AS is_untreated
+            FROM ({_after_washout(design) if design.takes_all_episodes else entries}) own(person, day0)
+            ASOF LEFT JOIN earlier ON earlier.person = own.person AND day0 > day
+        )
+        SELECT entries.person, day0, true AS is_one_drug, is_untreated, count(day) > 0 AS treated,
             min(day - day0) AS treated_on
-        FROM ({_after_washout(design) if design.takes_all_episodes else entries}) entries(person, day0)
-        LEFT JOIN (FROM exposures WHERE NOT is_first) given
+        FROM entries LEFT JOIN (FROM exposures WHERE NOT is_first) given
             ON given.person = entries.person AND day - day0 BETWEEN 0 AND $landmark
-        GROUP BY entries.person, day0""",
+        GROUP BY entries.person, day0, is_untreated""",
         landmark=design.last_start,
+        reach=0 if gap is None else gap + 1,
     )
 
 
@@ -208,7 +217,7 @@ def _followed(engine: Engine, design: Design) -> _Found:
             FROM starts JOIN persons USING (person)
         )
         SELECT person, day0, coalesce(first_day - day0, 0) AS observed_from,
-            is_one_drug AS {columns.ONE_DRUG},
+            is_one_drug AS {columns.ONE_DRUG}, {f"is_untreated AS {columns.UNTREATED}," * bool(design.entry)}
             coalesce(day0 BETWEEN first_day + $prior AND least(last_day, death), false) AS {columns.OBSERVED},
             treated::FLOAT AS {columns.TREATED},
             treated_on::FLOAT AS {columns.DAYS_TO_TREATMENT},

@@ -20,6 +20,7 @@ _BROKEN_RULES = {
     columns.ONE_DRUG: "Started both drugs on day 0",
     columns.OBSERVED: "Not alive and under observation on day 0, or too little prior observation",
     columns.IN_PERIOD: "Outside the study period",
+    columns.UNTREATED: "Still on the treatment from before day 0",
     columns.STAYED: "Discharged or dead by the landmark",
     columns.FOLLOWED: "Dead or no longer observed by the landmark",
     columns.NO_PRIOR_OUTCOME: "Had the outcome before",

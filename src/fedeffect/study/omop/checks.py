@@ -17,7 +17,7 @@ def check_design_columns(question: Question) -> None:
     check_days_read(question, design)
     earlier = {*design.demographics, *map(design.flag, design.named), *design.lookbacks}
     earlier |= {column for _, column in uses(question) if columns.measured(column)}
-    known = design.later_columns | earlier | {*design.rules}
+    known = design.later_columns | earlier | {*design.rules, *[columns.UNTREATED] * bool(design.entry)}
     for role, column in uses(question):
         if column == columns.CARE_SITE and column in design.labelled and role not in ("covariate", "cluster"):
             raise StudyError(

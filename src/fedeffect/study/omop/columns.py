@@ -33,10 +33,11 @@ DAY_0 = "date of day 0"
 ONE_DRUG = "one_drug_on_day_0"
 OBSERVED = "prior_observation"
 IN_PERIOD = "in_study_period"
+UNTREATED = "not_already_treated"
 STAYED = "in_hospital_after_landmark"
 FOLLOWED = "followed_past_landmark"
 NO_PRIOR_OUTCOME = "no_prior_outcome"
-RULES = (ONE_DRUG, OBSERVED, IN_PERIOD, STAYED, FOLLOWED, NO_PRIOR_OUTCOME)
+RULES = (ONE_DRUG, OBSERVED, IN_PERIOD, UNTREATED, STAYED, FOLLOWED, NO_PRIOR_OUTCOME)
 """The design's rules are flags. They begin the study's `cohort`, so attrition is counted as for any other."""
 
 LARGEST_ID = 10**15 - 1

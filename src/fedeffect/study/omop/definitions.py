@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedeffect.study.errors import StudyError
 from fedeffect.study.omop.criteria.base import Read, checked_size, reads_of
 from fedeffect.study.omop.criteria.sources import codeset_name
+from fedeffect.study.omop.criteria.steps import Merge
 from fedeffect.study.omop.sets import Codeset, Cohort, Concepts, ConceptSet
 from fedeffect.study.omop.shapes import is_translation
 from fedeffect.study.spelling import unknown
@@ -120,8 +121,15 @@ class Definitions:
 
     def longest_gap(self, names: Iterable[str]) -> int | None:
         """The most days across which any of these sets joins its records, or None if none says."""
-        gaps = [self.sets[name].gap_days for name in names]
-        return max((gap for gap in gaps if gap is not None), default=None)
+        sets = (self.sets[name] for name in names)
+        steps = (
+            step
+            for each in sets
+            for step in (*(each.cohort.criteria if each.cohort else ()), *each.refinements)
+        )
+        return max(
+            (step.gap_days for step in steps if isinstance(step, Merge) and step.gap_days >= 0), default=None
+        )
 
     def reads_deaths(self, name: str) -> bool:
         return any(read.table == "death" and read.role != "exit" for read in self.reads(name))

@@ -95,11 +95,15 @@ class Design(Struct, frozen=True, dict=True):
 
     @property
     def unadjusted(self) -> set[str]:
-        """Those that are left out of the history. An entry event is common to both arms, and may confound."""
+        """Those that are left out of the history. An entry event is common to both arms, and may confound.
+
+        So may earlier use of an entry's treatment, which is left out only from day 0.
+        """
         arms = self.arms[1:] if self.entry else self.arms
         own = (read.concepts for arm in arms for read in self.definitions.reads(arm) if read.role == "origin")
         settings = {setting for name in own if name and (setting := self.concepts[name].during)}
-        return {*arms, *(settings - {*self.arms}), *(self.index.excluded_covariates or ())}
+        drugs = arms if self.new_users else ()
+        return {*drugs, *(settings - {*self.arms}), *(self.index.excluded_covariates or ())}
 
     @property
     def lasting(self) -> set[str]:
@@ -184,6 +188,7 @@ class Design(Struct, frozen=True, dict=True):
         applies = {
             columns.ONE_DRUG: self.new_users is not None,
             columns.IN_PERIOD: self.index.study_period is not None,
+            columns.UNTREATED: False,  # which is a study's choice
             columns.STAYED: self.from_discharge and not self.grace,
             columns.FOLLOWED: bool(self.measures and self.landmark),
             columns.NO_PRIOR_OUTCOME: not self.measures,

@@ -131,7 +131,7 @@ def lowered(study: Study) -> Study:
     return replace(
         study.design.with_columns_renamed(study, flags),
         follow_up=follow_up,
-        cohort=_with_rules(design, study.cohort and renamed(study.cohort, flags)),
+        cohort=_with_rules(_rules_of(study, design), study.cohort and renamed(study.cohort, flags)),
         covariates=tuple(dict.fromkeys(covariates)),
         modifiers=modifiers,
         subgroups={name: renamed(text, flags) for name, text in study.subgroups.items()},
@@ -189,9 +189,25 @@ def _check_next(study: Study) -> None:
             )
 
 
-def _with_rules(design: Design, cohort: str | None) -> str:
+def _rules_of(study: Study, design: Design) -> list[str]:
+    """An entry's patients who are already on the treatment cannot start it, so they are left out.
+
+    A `cohort` that reads the treatment's records of the day before has its own rule for them.
+    """
+    treatment, lookbacks = design.arms[1], design.lookbacks.items()
+    earlier = {
+        name
+        for name, each in lookbacks
+        if each.concepts == treatment and each.days[0] < 0 <= each.days[1] + 1
+    }
+    read = {column for role, column in uses(study) if role == "cohort"}
+    is_left = study.entry and read.isdisjoint({treatment, design.flag(treatment), *earlier})
+    return [rule for rule in columns.RULES if rule in design.rules or (rule == columns.UNTREATED and is_left)]
+
+
+def _with_rules(rules: list[str], cohort: str | None) -> str:
     own = [as_term(term) for term in and_terms(cohort)] if cohort else []
-    return " AND ".join([*design.rules, *(term for term in own if term not in columns.RULES)])
+    return " AND ".join([*rules, *(term for term in own if term not in columns.RULES)])
 
 
 def _with_folded_sections(study: Study) -> Study:

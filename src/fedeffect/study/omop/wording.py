@@ -4,7 +4,9 @@ from collections.abc import Iterator
 
 from msgspec import UNSET
 
+from fedeffect.study.grammar import and_terms
 from fedeffect.study.model import Question
+from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design, design_of
 from fedeffect.study.omop.measures import measures_in_words
 from fedeffect.study.omop.sets import death_in_words
@@ -27,6 +29,8 @@ def design_by_component(question: Question) -> Iterator[tuple[str, str]]:
         del parts["Outcomes"], parts["Follow-up"]
     for component, sentences in parts.items():
         yield from ((component, sentence) for sentence in sentences(design))
+    if question.cohort and columns.UNTREATED in and_terms(question.cohort):
+        yield "Eligibility", f"Those who are still on {design.arms[1]} from before day 0 are left out."
     if design.measures:
         yield from measures_in_words(question)
         yield from (("Follow-up", sentence) for sentence in _censoring(design))
