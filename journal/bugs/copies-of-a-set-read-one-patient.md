@@ -13,6 +13,12 @@
 - A count of the whole database is keyed on the site's secret and a mark of the extract. That also covers whether an outcome is common, and its share.
 - A set's hash now covers every rule and no name. It had left out `during`, `results`, `discharged_to` and `gap_days`. Two such sets of one study shared their key, so their figures agreed whenever their counts did.
 
+The same attack had three more forms, which tests confirmed.
+
+- As outcomes, near copies were not counted at all, though a summary says of each whether enough people have it.
+- Nor were near copies whose doubt lay near its threshold. Both now count. They are linked only by the records with which they begin, or a whole table of them: a screen's rare outcomes may all be `during` one set of stays.
+- Rough dates were doubted for everyone once over a quarter of an outcome's episodes had them, so one patient's 20 records moved the count from 0 to 30. Each patient now weighs the same, and no more are doubted than the excess over a quarter.
+
 **What was not done.** The store's version was the obvious key. It hashes barred records too, so they would have changed what leaves. The mark is a hash of the people's ids and of a sample's first days of observation. It had their last days too, until a test showed that two ways to write an open period then gave two cohorts.
 To key the whole row of the account alike would have been worse than the bug: the doubts are counted in the cohort, and shared noise would show whether two cohorts' counts are equal. For the same reason a `next` set, and an ATLAS set that is judged on a sample, keep the cohort's key. The budget now counts each of their draws.
 

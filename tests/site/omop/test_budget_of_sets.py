@@ -136,7 +136,7 @@ def test_a_patient_with_many_stays_is_as_safe_from_a_campaign_as_one_with_a_sing
 @pytest.mark.parametrize(("is_padded", "action"), [(True, "ask"), (False, "answer")])
 def test_the_account_cannot_count_a_concept_without_end(tmp_path, is_padded, action):
     """Concepts that nobody has give a set new noise, and leave its count alone."""
-    database, policy = hospital(100, DRUGS[:2]), Policy(approval=Approval(budget=0.1))
+    database, policy = hospital(300, DRUGS[:2]), Policy(approval=Approval(budget=0.1))
     database.rows["concept"] += [(900 + at, f"Padding {at}", "Condition", "S") for at in range(8)]
     database.rows["concept_ancestor"] += [(900 + at, 900 + at) for at in range(8)]
     tables, cohorts, recent, actions = database.write(tmp_path / "cdm"), {}, [], []

@@ -72,14 +72,58 @@ def test_sets_that_differ_in_any_rule_share_no_draw(tables, tmp_path):
     assert len({hashes[name] for name in sets}) == len(sets)
 
 
-@pytest.mark.parametrize(("copies", "is_held"), [(5, False), (40, True)])
-def test_sets_that_begin_with_any_record_are_linked_by_what_else_they_read(tables, tmp_path, copies, is_held):
+@pytest.mark.parametrize(("copies", "expected"), [(5, False), (40, True)])
+def test_sets_that_begin_with_any_record_are_linked_by_what_else_they_read(
+    tables, tmp_path, copies, expected
+):
     near = atlas.group(atlas.related(atlas.event(codeset=atlas.ULCER), 0, 0))
     definition = atlas.definition({"ConditionOccurrence": {"CorrelatedCriteria": near}})
     definition["ConceptSets"][atlas.ULCER]["expression"]["items"][0]["concept"]["CONCEPT_ID"] = cdm.AIDS
     sets = {f"copy_{at}": {"of": "base", "gap_days": at} for at in range(copies)}
     document = cdm.study(concepts=sets | {"base": {"atlas": json.dumps(definition)}}, covariates=[*sets])
-    table, asked = cdm.compiled(tables, tmp_path, document), parse_study(document).question()
+    table = cdm.compiled(tables, tmp_path, document)
     assert table.provenance.set_patients["copy_0"] == RARE
+    assert is_held(table, document) == expected
+
+
+def is_held(table, document):
     check = Check(PastCohorts(table, lambda _: table), Policy())
-    assert Budget(Database(":memory:")).would_overspend("key", "ann", asked, check) == is_held
+    return Budget(Database(":memory:")).would_overspend(
+        "key", "ann", parse_study(document).question(), check, True
+    )
+
+
+@pytest.mark.parametrize(("copies", "expected"), [(5, False), (40, True)])
+def test_near_copies_of_a_rare_outcome_are_held_too(tables, tmp_path, copies, expected):
+    """A summary says of each whether enough people in the database have it."""
+    sets = {f"copy_{at}": {"include": [cdm.AIDS], "gap_days": at} for at in range(copies)}
+    document = cdm.study(concepts=sets, secondary_outcomes=[*sets])
+    assert is_held(cdm.compiled(tables, tmp_path, document), document) == expected
+
+
+@pytest.mark.parametrize(("copies", "expected"), [(5, False), (40, True)])
+def test_so_are_near_copies_of_a_doubt_that_is_near_its_threshold(tmp_path, copies, expected):
+    database = hospital(300, DRUGS[:2])
+    database.rows["condition_occurrence"] += [
+        (n, cdm.NAIL, -20 - n if n > RARE else None) for n in range(1, 100)
+    ]
+    sets = {f"copy_{at}": {"include": [cdm.NAIL], "gap_days": at} for at in range(copies)}
+    document = cdm.study(concepts=sets, secondary_outcomes=[*sets])
+    table = cdm.compiled(database, tmp_path, document)
+    [doubt] = (each for each in table.provenance.doubts if each.concept_set == "copy_0")
+    assert doubt.tolerated <= 11 <= doubt.patients <= 21
+    assert is_held(table, document) == expected
+
+
+def test_rare_outcomes_that_share_only_their_setting_are_not_held(tmp_path):
+    database, concepts = hospital(300, DRUGS[:2]), range(1000, 1040)
+    database.rows["concept"] += [(each, "Rare", "Condition", "S") for each in concepts]
+    database.rows["concept_ancestor"] += [(each, each) for each in concepts]
+    database.rows["visit_occurrence"] += [(n, cdm.ADMISSION, n, n + 50) for n in range(1, 300)]
+    database.rows["condition_occurrence"] += [
+        (n, each, n + each % 50) for each in concepts for n in range(1, RARE + 1)
+    ]
+    sets = {f"rare_{each}": {"include": [each], "during": "stay"} for each in concepts}
+    document = cdm.study(concepts=sets | {"stay": [cdm.ADMISSION]}, secondary_outcomes=[*sets])
+    table = cdm.compiled(database, tmp_path, document)
+    assert table.provenance.outcomes["rare_1000"][0] == RARE and not is_held(table, document)

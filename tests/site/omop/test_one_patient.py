@@ -138,3 +138,21 @@ def test_a_long_number_is_refused_at_once():
     with pytest.raises(StudyError, match="is not a comparison"):
         parse_study(cdm.study(concepts={"low": low}))
     assert time.process_time() - began < 5
+
+
+def test_her_records_do_not_decide_whether_everyones_dates_are_in_doubt(tmp_path):
+    """Just under a quarter of the outcome's dates are the first of a month, and hers would tip that."""
+
+    def doubted(name, hers):
+        database, draw = cdm.Database(), random.Random(0)
+        rough = [day for day in range(1, 1000) if cdm.date(day).day == 1]
+        for person in range(1, 122):
+            day, drug = rough[person % len(rough)], (cdm.TARGET, cdm.COMPARATOR)[person % 2]
+            usual = [(each, draw.randrange(-999, 2000)) for each in (cdm.NAIL, cdm.ASPIRIN) * 9]
+            bleed = cdm.BLEED, day + 7 * (person > 30)
+            database.patient(person, (drug, day + 5), bleed, *usual, periods=[(-999, 2000)])
+        database.patient(HER, (cdm.TARGET, 3), *((cdm.BLEED, day) for day in rough[:hers]))
+        doubts = cdm.compiled(database.write(tmp_path / name), tmp_path).provenance.doubts
+        return max((each.patients for each in doubts if each.reason == "rough dates"), default=0)
+
+    assert doubted("with", 20) <= doubted("without", 0) + 1

@@ -39,7 +39,7 @@ _COUNTED_AS = {
 _OFTEN_SOUND = ("unended records", "blank ends", "blank values", "blank positions")
 """Sound tables have many of these, so a site may have more than a harmless share. Results then warn."""
 _ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
-_MANY_ROUGH = 0.25  # of a set's dates, where chance gives under a tenth
+_MANY_ROUGH = 250  # thousandths of a patient's dates, where chance gives under a tenth
 ARMS = "(SELECT person, arg_min(treated, day0) AS treated FROM starts WHERE treated NOTNULL GROUP BY person)"
 """A patient counts once, in the arm of her earliest row."""
 
@@ -174,21 +174,27 @@ def count_doubts(engine: Engine, design: Design, resolved: Resolved) -> Iterator
 
 
 def _doubt_rough_dates(engine: Engine, design: Design) -> None:
-    """An outcome that is dated to the start or middle of its month or year may have come once at risk."""
+    """An outcome that is dated to the start or middle of its month or year may have come once at risk.
+
+    No more patients are doubted than have such dates beyond the usual share, so none can tip the rest.
+    """
     at_risk = f"SELECT person, (day0 + {design.landmark + 1})::INT AS first_day FROM cohort"
     dated = f"""(SELECT place, person, day, DATE '1970-01-01' + day AS date FROM matches
         WHERE {in_sets(design, design.outcomes)} AND domain IS NOT NULL AND NOT is_undated(day))"""
-    are_many = (f"avg(({is_rough})::INT) > {_MANY_ROUGH}" for is_rough in _ROUGH_DATES.values())
-    found = engine.rows(f"SELECT place, {', '.join(are_many)} FROM {dated} GROUP BY place")
-    for at, (span, is_rough) in enumerate(_ROUGH_DATES.items(), 1):
-        if places := [each[0] for each in found if each[at]]:
-            engine.run(
-                f"""INSERT INTO doubts SELECT place, person, first_day, first_day, 'rough dates', true, NULL
-                FROM {dated} JOIN ({at_risk}) USING (person)
-                WHERE list_contains($places, place) AND {is_rough} AND day < first_day
-                    AND date >= date_trunc('{span}', DATE '1970-01-01' + first_day)""",
-                places=places,
+    for span, is_rough in _ROUGH_DATES.items():
+        engine.run(
+            f"""INSERT INTO doubts WITH excess AS (
+                SELECT place, sum(share) // 1000 AS patients FROM (
+                    SELECT place, 1000 * count(*) FILTER ({is_rough}) // count(*) - {_MANY_ROUGH} AS share
+                    FROM {dated} GROUP BY place, person
+                ) GROUP BY place HAVING patients > 0
             )
+            SELECT place, person, first_day, first_day, 'rough dates', true, NULL
+            FROM {dated} JOIN excess USING (place) JOIN ({at_risk}) USING (person)
+            WHERE {is_rough} AND day < first_day
+                AND date >= date_trunc('{span}', DATE '1970-01-01' + first_day)
+            QUALIFY dense_rank() OVER (PARTITION BY place ORDER BY person) <= patients"""
+        )
 
 
 def _bears_on(design: Design, reading: Reading, reason: str, is_missed: bool) -> bool:

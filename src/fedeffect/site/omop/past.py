@@ -5,7 +5,7 @@ Analysts name their own columns, so two columns count as one if their concept se
 
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache
 from typing import Any, NamedTuple
@@ -22,7 +22,9 @@ from fedeffect.site.access.influence import Column
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.checks import unused_sets
+from fedeffect.study.omop.criteria.base import Read
 from fedeffect.study.omop.design import Design, design_of
+from fedeffect.study.omop.events import Doubt
 from fedeffect.support.caching import once_for_each
 
 _Concepts = frozenset[Hashable]
@@ -89,16 +91,24 @@ class _Meanings:
         self.most_events = int(np.bincount(rows).max(initial=1))
         """The most outcomes with a setting that any one patient has. It moves no more of them for her."""
         self.rules = tuple(rule for rule in design.rules if rule != columns.NO_PRIOR_OUTCOME)
-        self._design, self._read = design, dict[str, _Concepts]()
+        self._definitions, self._joined = design.definitions, dict[Hashable, _Concepts]()
         self._of_columns: dict[frozenset[str], Hashable] = {}
 
     def read_by(self, name: str) -> _Concepts:
         """All that can decide who is in a set."""
-        if name not in self._read:
-            reads = self._design.definitions.reads(name)
-            parts = {self.concepts[each.concepts] if each.concepts else _whole(each.table) for each in reads}
-            self._read[name] = parts.pop() if len(parts) == 1 else _shared(frozenset().union(*parts))
-        return self._read[name]
+        return self._union(self._definitions.reads(name))
+
+    def origins_of(self, name: str) -> _Concepts:
+        """Only those whose records become its episodes. A screen's outcomes share much else."""
+        return self._union(self._definitions.origins(name))
+
+    def _union(self, reads: Iterable[Read]) -> _Concepts:
+        parts = frozenset(
+            self.concepts[each.concepts] if each.concepts else _whole(each.table) for each in reads
+        )
+        if parts not in self._joined:
+            self._joined[parts] = _shared(frozenset().union(*parts))
+        return self._joined[parts]
 
     def of_columns(self, names: frozenset[str]) -> Hashable:
         """All that decides which of these columns count as another cohort's."""
@@ -161,17 +171,18 @@ class PastCohorts:
         )
 
     def close_calls(self, question: Question, counts: range) -> list[_Concepts]:
-        """The concepts of each of a study's sets whose patients number one of these counts.
-
-        A summary says of each such set whether it has enough.
-        """
+        """The concepts behind each of a study's sets that has a count among these, or a doubt as near to its
+        own threshold. A summary says of each such count whether it is enough."""
         if (cohort := self._cohort_of(question)) is None:
             return []
-        close = {name for name, patients in cohort.provenance.set_patients.items() if patients in counts}
-        told = close.difference(cohort.manifest.design.outcomes)
-        return [
-            _meanings_of(cohort).read_by(name) for name in told and told.difference(unused_sets(question))
-        ]
+        stated, outcomes = cohort.provenance, {*cohort.manifest.design.outcomes}
+        others = {name for name, patients in stated.set_patients.items() if patients in counts} - outcomes
+        close = {name for name, (patients, _) in stated.outcomes.items() if patients in counts}
+        close |= {each.concept_set for each in stated.doubts if each.concept_set and _is_close(each, counts)}
+        if not (close or others):
+            return []
+        meanings, told = _meanings_of(cohort), (close | others).difference(unused_sets(question))
+        return [meanings.read_by(name) if name in others else meanings.origins_of(name) for name in told]
 
     def accounted(self, question: Question) -> dict[Hashable, tuple[_Concepts, float]]:
         """For each draw of noise in a study's account, the concepts that it counts, and the cost."""
@@ -180,8 +191,8 @@ class PastCohorts:
         stated, meanings = cohort.provenance, _meanings_of(cohort)
         drawn: dict[Hashable, tuple[_Concepts, float]] = {}
         for name, size in self._past(question).accounted:
-            if name in stated.by_design:  # each cohort draws anew, so to link settings would stop a screen
-                own = meanings.concepts[name] or meanings.read_by(name)
+            if name in stated.by_design:  # each cohort draws anew
+                own = meanings.origins_of(name)
                 drawn[cohort.version, stated.set_hashes[name], size] = own, ACCOUNT_COST / size
             elif name in stated.set_hashes:
                 drawn[stated.set_hashes[name], size] = meanings.read_by(name), ACCOUNT_COST / size
@@ -197,6 +208,13 @@ class PastCohorts:
                 cohort = self._cohort if design == self._cohort.manifest.design else self._find(design)
             self._found[id(question)] = _Past(question, cohort, accounted)
         return self._found[id(question)]
+
+
+def _is_close(doubt: Doubt, counts: range) -> bool:
+    """The counts begin just under the least threshold, which a doubt's own may pass."""
+    if doubt.patients is None or doubt.tolerated is None:
+        return False
+    return doubt.patients - max(doubt.tolerated - 1 - counts.start, 0) in counts
 
 
 def _whole(table: str | None) -> _Concepts:
