@@ -127,3 +127,38 @@ def test_rare_outcomes_that_share_only_their_setting_are_not_held(tmp_path):
     document = cdm.study(concepts=sets | {"stay": [cdm.ADMISSION]}, secondary_outcomes=[*sets])
     table = cdm.compiled(database, tmp_path, document)
     assert table.provenance.outcomes["rare_1000"][0] == RARE and not is_held(table, document)
+
+
+def test_the_scales_of_two_lookbacks_do_not_show_the_one_patient_between_them(tmp_path):
+    """Each pair differs only if she has AIDS. Their factors would find any difference within the rounding."""
+    factors = [1 + at / 300 for at in range(30)]
+    units = [{"take": "latest", "unit": 0, "other_units": [[cdm.MG_DL, each]]} for each in factors]
+    lookbacks = {f"{side}_{at}": {"concepts": side, **each} for side in "ab" for at, each in enumerate(units)}
+    sets = {"a": [cdm.CREATININE], "b": {"of": "a", "without": {"concepts": "aids", "days": [-99, 0]}}}
+    tests = " OR ".join(f"{name} > 0" for name in lookbacks)
+    document = cdm.study(concepts=sets | {"aids": [cdm.AIDS]}, lookbacks=lookbacks, subgroups={"any": tests})
+
+    def differing(name, is_ill):
+        database = hospital(130, DRUGS[:2])
+        database.rows["measurement"] += [
+            (n, cdm.CREATININE, -7 * n, 1.1**n, cdm.MG_DL) for n in range(1, 130)
+        ]
+        database.rows["condition_occurrence"] += [(1, cdm.AIDS, -20)] * is_ill
+        table = cdm.compiled(database.write(tmp_path / name), tmp_path, document)
+        found = (told(table, document, tmp_path, str(secret))[1].scales for secret in range(8))
+        return sum(
+            any(scales.get(f"a_{at}") != scales.get(f"b_{at}") for at in range(30)) for scales in found
+        )
+
+    assert differing("ill", True) <= differing("well", False)
+
+
+def test_a_tested_lookbacks_scale_is_near_the_truth_and_no_others_is_told(tmp_path):
+    database = hospital(400, DRUGS[:2])
+    database.rows["measurement"] += [(n, cdm.CREATININE, -2 * n, n / 200, cdm.MG_DL) for n in range(1, 400)]
+    level = {"concepts": "test", "take": "latest", "unit": cdm.MG_DL}
+    lookbacks = dict.fromkeys(("level", "untested"), level)
+    document = cdm.study(concepts={"test": [cdm.CREATININE]}, lookbacks=lookbacks, cohort="level > 0.1")
+    table = cdm.compiled(database, tmp_path, document)
+    found = [told(table, document, tmp_path, str(secret))[1].scales for secret in range(8)]
+    assert all([*scales] == ["level"] and 0.7 < scales["level"][0] < 1.4 for scales in found)

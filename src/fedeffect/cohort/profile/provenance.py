@@ -1,13 +1,15 @@
 """Adds to a summary what the site may say of the OMOP tables behind it."""
 
+import math
 from dataclasses import replace
 from itertools import compress
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.cohort.profile.tallying import descriptions
+from fedeffect.cohort.profile.describing import describe
+from fedeffect.cohort.profile.sample import PatientSample
 from fedeffect.cohort.vetting.unrecorded_outcomes import (
     are_common,
     relevant_doubts,
@@ -18,7 +20,7 @@ from fedeffect.disclosure.account import ACCOUNT_COST, accounted_sets, for_datab
 from fedeffect.disclosure.decisions import are_enough, is_enough, raised
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import Noise
-from fedeffect.exact.maths import coarse
+from fedeffect.exact.maths import Floats, coarse
 from fedeffect.exact.message import Message, canonical_json
 from fedeffect.messages import layout
 from fedeffect.messages.cohort import provenance
@@ -34,9 +36,13 @@ from fedeffect.study.omop.design import outcomes_of
 from fedeffect.study.omop.domains import DOMAINS
 from fedeffect.study.omop.events import CohortTable, Provenance
 from fedeffect.study.omop.reasons import REASONS
+from fedeffect.study.roles import every_test
 
 _PERCENT_STEP = 10
 _SCALE_BITS = 3
+_SAMPLED, _LEAST_SAMPLE = 0.5, 40
+"""The share of patients behind a lone lookback's scale, and their least number; both are judgements."""
+_LOTS = 1 << 16
 _BETWEEN_STEPS = (provenance.STEPS[:-1] + provenance.STEPS[1:]) / 2
 
 
@@ -155,10 +161,21 @@ def _shown(counts: NDArray[np.int64], limits: Limits, size: int, *about: object)
 def _state_scales(
     arrays: dict[str, NDArray[Any]], question: Question, table: CohortTable, limits: Limits
 ) -> None:
-    """Of all who have a day 0, described as a flat table's column is when it is registered."""
+    """Of those who have a day 0, for the lookbacks that a condition tests.
+
+    Each has a secret sample of its own, which is thinner the more there are. So all of them together tell
+    about 0.01 of mu squared of a patient, and no two can be compared to find her.
+    """
     latest = provenance.latest_values(question)
-    for column, own in descriptions(table, latest, limits).items():
-        if own.kind == Kind.NUMBER and own.filled >= provenance.LEAST_VALUES:
+    tested = sorted({test.column for _, test in every_test(question)}.intersection(latest, table.kinds))
+    sample = PatientSample.of_table(table)
+    for column in tested:
+        values = cast(Floats, sample.read(column))
+        noise = Noise(limits, b"scales", column.encode(), values.tobytes())
+        is_drawn = noise.dice(_LOTS, len(values)) < _SAMPLED * _LOTS / math.sqrt(len(tested))
+        drawn = values[(is_drawn | noise.is_off) & ~np.isnan(values)]
+        own, _ = describe(drawn, Limits(min_cell=limits.min_cell))
+        if own.kind == Kind.NUMBER and len(drawn) >= _LEAST_SAMPLE:
             arrays["omop_scales"][latest.index(column)] = coarse([own.centre, own.spread], _SCALE_BITS)
 
 

@@ -28,7 +28,7 @@ NAME_BYTES = 112
 BARRED_MARKS = 1024
 """A concept's mark is its place among those that a request lists, modulo this."""
 LEAST_VALUES = 100
-"""The patients with a value, from whom a site tells a lookback's scale."""
+"""The patients with a value, from whom a site nearly always tells a lone lookback's scale."""
 _DIGITS = (10, 11, 12, 13, 14, 16, 18, 20, 22, 25, 28, 32, 36, 40, 45, 50, 56, 63, 70, 80, 90)
 STEPS = np.array([*range(10), *(digits * 10**power for power in range(9) for digits in _DIGITS)])
 """The counts to which a site rounds its account of records."""
@@ -63,7 +63,7 @@ class SiteProvenance:
     local_names: dict[str, int]
     """The `mark_of_names` of each set that lists local ids."""
     scales: dict[str, tuple[float, float]]
-    """In Profile: a rough median and spread of each of the `latest_values` that many patients have."""
+    """In Profile: a rough median and spread of each tested one of the `latest_values` that many have."""
     people: dict[str, int]
     """About how many in its whole database have a record of each set. 0 if they are too few to show."""
     doubts: dict[tuple[str | None, str], int]
