@@ -54,7 +54,7 @@ def test_each_patient_is_measured_as_the_rules_say(tmp_path):
         expected[person] = (
             tests[seen[-1]] if seen else None,
             unless_lost(len(seen)),
-            unless_lost(min(seen, default=99) <= 10, 10),
+            min(seen, default=99) <= 10 or unless_lost(False, 10),
             unless_lost(covered),
             end > 2,
         )

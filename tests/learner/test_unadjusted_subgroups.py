@@ -77,6 +77,28 @@ def test_its_contrast_with_a_seldom_treated_rest_is_covered():
     assert abs(np.mean([each.estimate for each in found])) < 0.12
 
 
+@pytest.mark.parametrize("favoured", [0, 1.5])
+def test_a_secondary_outcome_allows_for_a_subgroup_that_confounds_it(favoured):
+    """`secondary_outcome_ignores_a_confounding_subgroup`. The column does not touch the main outcome."""
+    rng, sites = np.random.default_rng(0), {}
+    for at in range(2):
+        age, icu = rng.normal(size=6000), rng.random(6000) < 0.25
+        treated = rng.random(6000) < expit(age / 2 - 1 + favoured * icu)
+        stay, cost = age + rng.normal(size=(2, 6000))
+        sites[f"site_{at}"] = {
+            "age": age,
+            "icu": icu,
+            "treated": treated,
+            "stay": stay,
+            "cost": cost + 2 * icu,
+        }
+    asked = STUDY | {"subgroups": {"critical": "icu = 1"}, "secondary_outcomes": ["cost"]}
+    found = Hospitals(sites).run(asked).estimate
+    effect = found.secondary_outcomes["cost"].effect
+    assert effect.low < 0.03 and effect.high > -0.03 and (width(effect) > 0.4) == bool(favoured)
+    assert any("'cost'" in each and "subgroups" in each for each in found.warnings) == bool(favoured)
+
+
 def test_a_profile_that_gives_its_column_is_covered():
     finished = studied([6000] * 2, 1.5, modifiers=["age"])
     outside, inside = finished.predict(MemoryTable.of({"age": [0.0, 0.0], "icu": [0.0, 1.0]}))

@@ -4,7 +4,7 @@ Nothing that reads it knows whether the rows came from a flat table or from even
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cache
 from typing import Any, Protocol
@@ -18,7 +18,7 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.encoding import Codes
 from fedeffect.messages.learner.problem import Model
-from fedeffect.messages.learner.regressions import CENSORED, EVENT
+from fedeffect.messages.learner.regressions import CENSORED, EVENT, OBSERVED
 from fedeffect.study.conditions import Mask
 
 Places = NDArray[np.intp]
@@ -42,6 +42,17 @@ class FollowUp:
 
     lived: Floats
     ending: NDArray[np.uint8]
+
+
+@dataclass(frozen=True)
+class Counting:
+    """Some rows' follow-up, in days, for an outcome that counts records in a window."""
+
+    days: Floats  # that each was followed for
+    needed: Floats  # to know the outcome: until the window's end, a death, or a record that settles it
+    lost: Mask  # before then
+    first: Floats  # the day of the first record that counts, or else the `last_day`
+    last_day: int
 
 
 @dataclass(frozen=True)
@@ -102,7 +113,17 @@ class Block:
     others: Sequence[OtherOutcome] = ()
     at_risk: FollowUp | None = None  # for the `others` of a survival study: follow-up if no outcome ended it
     excluded: Mask | None = None  # in the cohort for the `others`, but not at risk of the main outcome
+    early: Mask | None = None  # the `excluded` who had it after day 0, as treatment may have decided
     clusters: NDArray[np.int32] | None = None  # the site's own numbers for them, if the study names a column
+    counting: Callable[[int], Counting | None] = field(default=lambda _: None)
+    """For an outcome's number, in which the main one is 0. It is None unless that outcome counts records."""
+
+    @property
+    def prior(self) -> Mask:
+        """The `excluded` who had the main outcome by day 0."""
+        if self.excluded is None:
+            return np.zeros(len(self.first), bool)
+        return self.excluded if self.early is None else self.excluded & ~self.early
 
     def follow_up_of(self, place: int) -> FollowUp:
         """For one of the `others`. A row that is absent from it is censored at the start."""
@@ -121,7 +142,7 @@ class Block:
         special = {
             "treatment": self.treated,
             "outcome": self.ending == Ending.EVENT if survival else self.outcome,
-            "observed": self.known,
+            **dict.fromkeys(OBSERVED, self.known),
             **dict.fromkeys(CENSORED, self.ending == Ending.CENSORED),
             "competing": self.ending == Ending.COMPETING,
             EVENT: self.outcome,
@@ -132,8 +153,9 @@ class Block:
         known = np.ones(labels.shape, bool)
         known[1] = self.known | survival
         for m, model in enumerate(models):
-            if model.name in CENSORED:
-                known[m] = self.treated == CENSORED.index(model.name)
+            for by_arm in CENSORED, OBSERVED:
+                if model.name in by_arm:
+                    known[m] = self.treated == by_arm.index(model.name)
         known[len(leading) :] = ~blank
         return ModelRows(self.model_codes(), self.treated, labels, known, self.lots, self.first)
 

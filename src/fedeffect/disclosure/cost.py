@@ -19,6 +19,7 @@ from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.cohort import dry_run_summary
 from fedeffect.messages.learner.further import FIRST_TERM, FIT_NOISE
+from fedeffect.messages.learner.sparse.further import further_targets, noise_multiples
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import history_balance, sealed
 from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
@@ -83,6 +84,8 @@ figures. journal/privacy-of-totals.md measures it. A further outcome's 0.04 is f
 _HISTORIES = Cost(modelled=3.0, covariate=0.05)
 """The same of an OMOP study's sparse models, for a reader who knows her whole history and sees every total.
 The count and the tally tell about 1, and the steps 2: journal/finishing-the-score.md."""
+_SHARING_HISTORIES = Cost(modelled=0.5)
+"""Of the further sparse models that share their noise, which tell a quarter as much as one model's steps."""
 
 _UNREAD = 1.35
 """What the sums tell, over what `cost_of` reads in them, since she also moves their squares, the checks'
@@ -132,6 +135,7 @@ def charged(question: Question, cost: Cost) -> Cost:
     if cost == DRY_RUN:
         return cost
     raised = cost * _UNREAD + _HISTORIES * question.intake.has_history
+    raised += _SHARING_HISTORIES * (max(noise_multiples(further_targets(question)), default=1.0) > 1)
     raised += Cost(stated=min(ROWS_COST, cost.member))
     return raised if question.follow_up else replace(raised, outcome=cost.outcome, subgroup=cost.subgroup)
 

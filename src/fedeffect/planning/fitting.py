@@ -19,6 +19,7 @@ from fedeffect.messages.cohort.concept_counts import ConceptName
 from fedeffect.messages.learner.further import FurtherModels
 from fedeffect.messages.learner.models import SharedModels
 from fedeffect.messages.learner.regressions import Problem, problem_of
+from fedeffect.messages.learner.sparse.further import further_targets
 from fedeffect.messages.learner.sparse.model import SparseModel, with_scores
 from fedeffect.messages.learner.subgroup_models import model_sets, with_indicators
 from fedeffect.messages.learner.terms import DesignColumns
@@ -61,8 +62,9 @@ class Fits:
         """With every fit running that is still needed, and waits for no other."""
         question, problem = header.question, problem_in(header)
         if question.intake.has_history and not (self.sparse_fit or self.has_fitted_sparse):
+            windows = len(design_of(question).windows)
             return replace(
-                self, sparse_fit=sparse.begin(problem, len(design_of(question).windows), self.sizes)
+                self, sparse_fit=sparse.begin(problem, windows, self.sizes, further_targets(question))
             )
         if self.sparse_fit:
             return self

@@ -38,7 +38,7 @@ from fedeffect.planning.interval_plan import cuts_for
 from fedeffect.planning.patient_scale import patient_scales
 from fedeffect.planning.wider_bounds import with_wider_bounds
 from fedeffect.study.model import Estimand, OutcomeType, Question
-from fedeffect.study.other_outcomes import other_outcomes, untimed
+from fedeffect.study.other_outcomes import for_every_outcome, other_outcomes, untimed
 from fedeffect.study.roles import unadjusted_subgroups
 
 _SURE = 3.0
@@ -125,6 +125,7 @@ def score_plan(
         unexplained=_unexplained(question, models, counted, spreads[0]),
         trim=question.trim or None,
         untimed=len(untimed(question)),
+        has_excluded=for_every_outcome(question) != question or UNSET,
         evidence=len(EVIDENCE),
         criteria=len(criteria(question)),
         shares=_shares(encoding, counted.sums("terms")),

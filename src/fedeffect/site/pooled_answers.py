@@ -18,12 +18,13 @@ from fedeffect.cohort.flat.membership import CohortMembership
 from fedeffect.cohort.flat.other_outcomes import WithOtherOutcomes
 from fedeffect.cohort.flat.selection import first_rows
 from fedeffect.cohort.flat.untimed import concurrent_events
+from fedeffect.cohort.listed_events import WhileAtRisk
 from fedeffect.cohort.model_rows import Cohort, Derived, ModelRows
 from fedeffect.cohort.rows import Places
 from fedeffect.cohort.table.absent_columns import WithBlanks
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.designs.rows import Use, View, rows_of
-from fedeffect.designs.score import Reweighted, Score, Weighting, score_of
+from fedeffect.designs.score import Reweighted, Score, SiteRows, Weighting, score_of
 from fedeffect.disclosure.decisions import is_enough
 from fedeffect.disclosure.draft import Draft
 from fedeffect.disclosure.noise import for_study
@@ -35,6 +36,7 @@ from fedeffect.learner.site import answers as learning
 from fedeffect.learner.site.open_parts import open_part
 from fedeffect.learner.site.paged_fit import PagedFit
 from fedeffect.learner.site.sparse import answers as sparse_learning
+from fedeffect.learner.site.sparse.courses import Courses
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_steps import with_own_steps
 from fedeffect.learner.site.sparse.scores import Scored, WithOwnArms
@@ -58,6 +60,7 @@ from fedeffect.scoring.further.recording import Recording, linear_basis
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
+from fedeffect.scoring.totals.lost_counts import main_weighting
 from fedeffect.scoring.totals.odds import odds_counts
 from fedeffect.scoring.totals.site_sums import Losses, SubgroupModels, score_vectors
 from fedeffect.scoring.totals.tails import left_after
@@ -181,8 +184,10 @@ def _opened(
         source = None
         if compiled is not None:
             has_repeats = not first_rows(table.keys(0, table.rows)).all()
+            as_shared = WhileAtRisk(as_shared, header.question, compiled, encoded.table_rows, encoded.models)
+            name, courses = _name(request, encoded), Courses(compiled, header.question)
             source = CohortHistory(
-                as_shared, compiled.history, encoded.table_rows, _name(request, encoded), has_repeats
+                as_shared, compiled.history, encoded.table_rows, name, has_repeats, courses
             )
         model = SparseModel.of(request)
         learned_from = as_shared
@@ -253,7 +258,7 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
     if encoded.question.cohort != question.cohort or cohort.view:  # attrition is that of the main outcome
         census = CohortMembership(question, table).census()
     weighting = design.weighting(request)
-    models = _reweighted(_site_models(request, cohort), weighting)
+    models = _reweighted(request, cohort, _site_models(request, cohort), weighting)
     if question.trim or asked.plan.has_unmatched:
         rows, patients = map(tuple, left_after(asked.plan.trim, cohort, models).tolist())
         rule = (
@@ -321,7 +326,9 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
     )
     sums = vectors[0]
     if asked.sparse and cohort.source:
-        sums = np.append(sums, balance_entries(asked.plan, asked.sparse, cohort.source, cohort, models))
+        sums = np.append(
+            sums, balance_entries(asked.plan, asked.sparse, cohort.source, cohort, models, recording)
+        )
     cells = {"patients": [encoded.census.eligible_patients], "arms": census.patients if own_plan else ()}
     return Draft(Message({}, arrays), cells, sums=sums)
 
@@ -332,8 +339,11 @@ def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
     return cohort, _site_models(request, cohort)
 
 
-def _reweighted(models: SiteFit, weighting: Weighting | None) -> SiteFit:
-    return Reweighted(models, weighting) if weighting else models
+def _reweighted(request: Message, cohort: SiteRows, models: SiteFit, weighting: Weighting | None) -> SiteFit:
+    """With the weights for loss of an outcome that counts records, and then the design's own."""
+    for each in main_weighting(cohort, models, linear_basis(SharedModels.of(request).problem)), weighting:
+        models = Reweighted(models, each) if each else models
+    return models
 
 
 def _subgroup_models(request: Message, design: Score, weighting: Weighting | None) -> SubgroupModels | None:
@@ -341,7 +351,9 @@ def _subgroup_models(request: Message, design: Score, weighting: Weighting | Non
     cohort, models = design.fitting(request)
     weighting = design.subgroups_weighting(request) or weighting
     try:
-        return SubgroupModels(cohort, _reweighted(models, weighting), design.rescoring(request))
+        return SubgroupModels(
+            cohort, _reweighted(request, cohort, models, weighting), design.rescoring(request)
+        )
     except NotEstimable:
         return None
 

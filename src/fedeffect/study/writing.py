@@ -35,7 +35,7 @@ def unlowered(study: Study) -> Study:
     names = {columns.prior(name): name for name in outcomes}
     implied = {*columns.DEMOGRAPHICS}
     if len(outcomes) > 1 and study.follow_up:
-        implied.add(columns.NO_PRIOR_OUTCOME)
+        implied |= {columns.NO_PRIOR_OUTCOME, columns.NO_OUTCOME_BY_DAY_0}
     assert study.cohort
     criteria = [renamed(term, names) for term in and_terms(study.cohort) if term not in columns.RULES]
     return structs.replace(

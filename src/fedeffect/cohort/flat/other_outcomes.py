@@ -9,7 +9,7 @@ import numpy as np
 from fedeffect.cohort.blocks import Span
 from fedeffect.cohort.flat.encoded import EncodedCohort
 from fedeffect.cohort.flat.selection import Exits, as_outcome, numbers, rounding_between, truth
-from fedeffect.cohort.listed_events import with_deaths, with_events
+from fedeffect.cohort.listed_events import with_events, with_measures
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Block, Ending, FollowUp, OtherOutcome, Places, Unread
 from fedeffect.cohort.workspace import Workspace
@@ -68,7 +68,7 @@ class WithOtherOutcomes:
         block = self.encoded.block(start, stop, only)
         others = other_outcomes(self.question)
         if self.compiled is not None and not self.question.follow_up:
-            block = with_deaths(block, self.encoded.table_rows(start, stop), self.compiled)
+            block = with_measures(block, self.encoded.table_rows(start, stop), self.question, self.compiled)
         if not others:
             return block
         rows = self.encoded.table_rows(start, stop)

@@ -112,9 +112,15 @@ class Pooled:
 
     def given_subgroups(self, model_set: int) -> "Pooled":
         """With the whole cohort's sums under this set of models in place of the headline's."""
+        return self.with_parts(
+            {name: sealed.given_subgroups(name, model_set) for name in sealed.GIVEN_SUBGROUPS}
+        )
+
+    def with_parts(self, others: Mapping[str, str]) -> "Pooled":
+        """With other parts in place of some, wherever a batch has them."""
 
         def renamed(parts: Mapping[str, Floats]) -> dict[str, Floats]:
-            return {name: parts.get(sealed.given_subgroups(name, model_set), parts[name]) for name in parts}
+            return {name: parts.get(others.get(name, name), parts[name]) for name in parts}
 
         batches = [
             replace(each, sums=renamed(each.sums), variances=renamed(each.variances)) for each in self.batches

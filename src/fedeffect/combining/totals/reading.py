@@ -82,7 +82,7 @@ class Reading:
             scaling = self.encoding.outcome
             has_own = measure.is_restated or measure.population_plan.has_findings
             bias = self._bias_in(measure, f"evidence {measure.name}") if has_own else whole.bias
-            bias += self.by_other_subgroups(measure)
+        bias += self.by_other_subgroups(measure)
         doubt = 0.0 if measure.outcome else (measure.plan.doubt or 0.0) * max(float(arms.values[0]), 0.0)
         for move in bias, doubt, -arms.imbalance:
             below, above = below + max(-move, 0.0), above + max(move, 0.0)
@@ -132,14 +132,15 @@ class Reading:
     def by_other_subgroups(self, measure: Measure) -> float:
         """The same for any measure. Where a subgroup's own move could be chance, it takes the cohort's."""
         whole, part = self.whole_of(measure), self.totals.part(f"adjusted {measure.name}")
+        otherwise = 0.0 if measure.outcome else whole.by_subgroups
         if not (part and (arms := self.totals.means(measure))):
-            return whole.by_subgroups
+            return otherwise
         plain, given = (each.totals.means(measure.plan.headline) for each in (whole, self.given_subgroups(0)))
         if not (plain and given):
             return 0.0
         move, noise = (np.append(part.values, np.sqrt(part.variances)) / arms.denominators[0]).tolist()
         chance = _by_chance(plain, given) * arms.standard_error() / plain.standard_error()
-        return float(move) if abs(move) > chance + _SURE * noise else whole.by_subgroups
+        return float(move) if abs(move) > chance + _SURE * noise else otherwise
 
     def cut(self, outcome: int) -> Cut | None:
         """What this outcome's bounds cut. It is None for an event, and for a site's own sums."""
@@ -193,6 +194,13 @@ class Reading:
         """For each arm, the rows of a kind of which it has nobody, as far as that is evident."""
         tails = self.totals.part("tails")
         return np.zeros(2) if tails is None else self._barred_rows(tails.values[sealed.UNLIKELY, :-1])
+
+    @cached_property
+    def excluded_off_support(self) -> Floats:
+        """The same among those who count only for further outcomes, since they had the main one before."""
+        if self.totals.part("tails excluded") is None:
+            return np.zeros(2)
+        return replace(self, totals=self.totals.with_parts({"tails": "tails excluded"})).off_support
 
     @property
     def _barred(self) -> Floats:
@@ -328,6 +336,8 @@ class Reading:
         """Manski's bound on the error in the models' guess for those rows."""
         whom = measure.population_plan
         off_support = self.off_support if whom.subgroup is None else self._off_support_in(measure)
+        if measure.outcome:
+            off_support = off_support + self.excluded_off_support
         needed = {
             "ate": off_support[0] + off_support[1],
             "att": off_support[0],

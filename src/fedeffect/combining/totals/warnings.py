@@ -48,6 +48,7 @@ def warnings(
     yield from _cut(network)
     yield from _trimmed(network)
     yield from _never_recorded(network)
+    yield from _excluded_overlap(network)
     yield from _disagreement(network, sites)
     yield from _lacking(network)
     yield from _by_subgroups(network)
@@ -102,7 +103,29 @@ def _never_recorded(network: Network) -> Iterator[str]:
         )
 
 
+def _excluded_overlap(network: Network) -> Iterator[str]:
+    """The check `overlap` is of the main outcome's patients."""
+    always, never = network.everyone.excluded_off_support.tolist()
+    barred = {"ate": always + never, "att": always, "overlap": 0.0}
+    if rows := round(barred[network.plan.headline.population_plan.estimand]):
+        yield (
+            f"Overlap fails for about {rows:,} patients who had the main outcome before: one arm seems "
+            "to have nobody like them. The other outcomes count them, so their intervals allow for any "
+            "effect in them. Leave them out in `cohort`, or set `trim`."
+        )
+
+
 def _by_subgroups(network: Network) -> Iterator[str]:
+    others = zip(
+        other_outcomes(network.request.question),
+        network.plan.measures()[len(network.plan.populations) :],
+        strict=True,
+    )
+    if names := [other.text for other, its in others if network.everyone.by_other_subgroups(its)]:
+        yield (
+            f"Adjusting for the subgroups too would move the effect on {names_of(names)}, whose interval "
+            "allows for that. If their columns are recorded before treatment, add them to `covariates`."
+        )
     if move := network.everyone.by_subgroups * network.request.encoding.outcome.scale:
         yield (
             f"Adjusting for the subgroups too would move the effect by {move:+.2g}, and its interval "

@@ -55,7 +55,15 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
         FROM ({outcome_records(design, "named")}) JOIN outcomes USING (place) GROUP BY place, row""",
         lambda place, _: names[place],
     )
+    if design.landmark:
+        yield from _entries(
+            engine,
+            f"""SELECT DISTINCT 0 AS id, 0 AS unit, row, 0 AS value FROM ({outcome_records(design, "named")})
+            WHERE {in_sets(design, design.outcomes[:1])} AND day <= 0""",
+            lambda *_: columns.NO_OUTCOME_BY_DAY_0,
+        )
     yield from _lookbacks(engine, design)
+    yield from _first_days(engine, design)
     yield from _covered_days(engine, design)
     yield from _entries(
         engine,
@@ -151,6 +159,17 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
         ) WHERE take < 2 OR value IS NOT NULL GROUP BY id, take, row""",
         lambda at, _: names[at],
     )
+
+
+def _first_days(engine: Engine, design: Design) -> Iterator[Entries]:
+    names = list(design.lookbacks)
+    if counted := [at for at, name in enumerate(names) if name in design.counting]:
+        yield from _entries(
+            engine,
+            f"""SELECT id, 0 AS unit, row, min(day) AS value FROM named JOIN lookbacks USING (place)
+            WHERE list_contains({counted}, id) AND day BETWEEN first_day AND last_day GROUP BY id, row""",
+            lambda at, _: columns.first_day_of(names[at]),
+        )
 
 
 def _covered_days(engine: Engine, design: Design) -> Iterator[Entries]:

@@ -57,6 +57,7 @@ class StoredCohort:
         self.kinds: Mapping[str, Kind] = {
             name: "text" if name in self._levels else "number" for name in numbers
         }
+        self._first_days = {*map(columns.first_day_of, design.counting)}
         self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
 
     def keys(self, start: int, stop: int) -> Keys:
@@ -74,6 +75,8 @@ class StoredCohort:
             return (self._dense(columns.DAYS_AT_RISK, start, stop) > design.landmark).astype(np.float64)
         if column == columns.NO_PRIOR_OUTCOME:
             return (self._sparse(design.outcomes[0], start, stop, 0) != PRIOR).astype(np.float64)
+        if column == columns.NO_OUTCOME_BY_DAY_0:
+            return self._sparse(column, start, stop, 1)
         if column in design.outcomes:
             days = self._sparse(column, start, stop, 0)
             return np.where(days == PRIOR, np.nan, days > 0)
@@ -81,11 +84,14 @@ class StoredCohort:
             days = self._sparse(self._timed[column], start, stop, 0)
             return np.where(days > 0, days, self._dense(columns.DAYS_AT_RISK, start, stop))
         lookback = design.lookbacks.get(column)
+        if column in self._first_days:
+            return self._sparse(column, start, stop, np.nan)
         is_value = lookback.take == "latest" if lookback else columns.measured(column)
         values = self._sparse(column, start, stop, np.nan if is_value else 0)
-        if lookback and not is_value and column in (design.measures or ()):
+        if lookback and column in design.counting:
             days, died = self.at_risk(start, stop)
-            values[(days < lookback.days[1]) & ~died] = np.nan
+            is_settled = died | ((values > 0) & (lookback.take == "any"))
+            values[(days < lookback.days[1]) & ~is_settled] = np.nan
         return values
 
     def flag(self, column: str, start: int, stop: int) -> NDArray[np.bool_] | None:

@@ -117,8 +117,7 @@ class Score(score.Score):
 
         def of_block(start: int, stop: int) -> _Rows:
             scores, treated, first = self._scores(models, start, stop)
-            excluded = cohort.block(start, stop, ()).excluded
-            groups = np.zeros(len(first), np.int8) if excluded is None else excluded.astype(np.int8)
+            groups = cohort.block(start, stop, ()).prior.astype(np.int8)
             if site_fit:
                 groups[~is_kept(trim, site_fit.of_rows(start, stop).described)] = -1
             earlier = np.arange(len(first)) - np.flatnonzero(first)[np.cumsum(first) - 1]

@@ -24,7 +24,6 @@ from fedeffect.messages.learner.further import (
     Column,
     Factors,
     FurtherModels,
-    Label,
     Regression,
     Request,
 )
@@ -38,7 +37,7 @@ from fedeffect.study.model import OutcomeType
 _LEAST_ROWS, _MOST_ROWS = 50_000, 800_000
 """To fit on. Between these, it is a quarter of the main models' rows, since the weights are settled."""
 _SURE = 2.5  # deviations of the noise
-_FEW = 0.005  # of the rows: too few blanks, exclusions or other endings to bias an estimate
+_FEW = 0.005  # of the smaller arm: too few blanks, exclusions or other endings to bias an estimate
 _COST = 6.0
 """The chi-squared that a column must earn."""
 _MOST_COLUMNS = 16  # beyond the arm and the two scores, which every regression has
@@ -110,6 +109,7 @@ def _needed(kinds: Sequence[OutcomeType], groups: Groups) -> Iterator[Regression
     """Those with enough events to learn from. Outcomes that are censored together need one model of that."""
     rows = max(groups.trusted_rows, 1.0)
     sure = _SURE * float(np.sqrt(groups.noise("counts")[0, COUNTS.index("events")])) + 1
+    few = max(sure, _FEW * rows * min(groups.treated_share, 1 - groups.treated_share))
     for place, (kind, counts) in enumerate(zip(kinds, groups.sum("counts").tolist(), strict=True)):
         events, missing, excluded, *apart = counts
         if kind == "continuous":
@@ -118,11 +118,12 @@ def _needed(kinds: Sequence[OutcomeType], groups: Groups) -> Iterator[Regression
             yield Regression(
                 place, "outcome", "log" if kind == "survival" else "logistic", _variance(events / rows)
             )
-        absences: dict[Label, float] = {"missing": missing, "excluded": excluded}
-        for label, count in absences.items():
-            if count > max(sure, _FEW * rows):
-                yield Regression(place, label, "logistic", _variance(count / rows))
-        if min(apart) > max(sure, _FEW * rows):
+        if missing > few:  # a patient is in only one of the two
+            variance = _variance(missing / rows) / 2
+            yield from (Regression(place, "missing", "logistic", variance, arm=arm) for arm in (0, 1))
+        if excluded > few:
+            yield Regression(place, "excluded", "logistic", _variance(excluded / rows))
+        if min(apart) > few:
             yield Regression(place, "censored", "log", 0.25)
 
 
@@ -140,7 +141,10 @@ def _screened(request: Request, groups: Groups) -> Iterator[Regression]:
     found = groups.sum("gradients"), groups.noise("gradients"), groups.sum("information")
     for regression, gradient, noise, information in zip(request.regressions, *found, strict=True):
         matrix = covariance * max(information, 1.0) + np.diag(noise + _PRECISION)
-        kept = _chosen(matrix, gradient)
+        # Within one arm, a product with the arm is its other factor again.
+        usable = np.array([regression.arm is None or SIGN not in each[:-1] for each in candidates])
+        kept = usable.copy()
+        kept[usable] = _chosen(matrix[np.ix_(usable, usable)], gradient[usable])
         start = linalg.solve(matrix[np.ix_(kept, kept)], gradient[kept])
         strengths = start * start * linalg.diagonal(covariance)[kept]
         if regression.link != "identity":  # one step from nothing gives a ratio less one, and not its log
@@ -183,7 +187,8 @@ def _stepped(regression: Regression, at: int, groups: Groups) -> tuple[Regressio
         before, groups.sum(f"gradient {at}"), curvature, noise, precisions, is_linear
     )
     kept = _chosen(quadratic.matrix, quadratic.target)
-    information = max(float(curvature[SIGN, SIGN]), 1.0)
+    of_sign = curvature[SIGN, SIGN] if regression.arm is None else linalg.diagonal(curvature).max()
+    information = max(float(of_sign), 1.0)
     is_settled = is_linear or quadratic.move(kept) < _SETTLED * information + KEEP
     columns = [column for column, stays in zip(regression.columns, kept, strict=True) if stays]
     return _with(regression, columns, quadratic.best(kept)[kept]), is_settled

@@ -60,11 +60,14 @@ class Sample:
         labels = np.empty((len(problem.models), count))
         worth, first = np.empty_like(labels), np.empty(count, bool)
         room: Floats | float = 1.0
+        is_time = np.array(
+            [[model.name == EVENT] for model in problem.models]
+        )  # which other hazards need too
 
         def read(start: int, stop: int) -> NDArray[np.int64]:
             rows = cohort.read(start, stop)
             codes[:-1, start:stop], codes[-1, start:stop] = rows.codes, rows.treated
-            np.multiply(rows.labels, rows.known, out=labels[:, start:stop])
+            np.multiply(rows.labels, rows.known | is_time, out=labels[:, start:stop])
             worth[:, start:stop], first[start:stop] = rows.known, rows.first
             return _patients(rows)
 

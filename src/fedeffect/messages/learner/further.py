@@ -63,6 +63,8 @@ class Regression(Struct, frozen=True):
     """About that of a usual patient's label."""
     columns: tuple[Column, ...] = ()
     coefficients: tuple[float, ...] = ()
+    arm: Literal[0, 1] | None = None
+    """The only one that it is fitted in. Each has its own model of blanks, or the larger decides both."""
 
 
 @dataclass(frozen=True, eq=False)

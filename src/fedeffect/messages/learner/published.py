@@ -10,7 +10,7 @@ from fedeffect.exact.message import Message
 from fedeffect.exact.rows import Shorts
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.models import FIRST_LINE, SharedModels
-from fedeffect.messages.learner.regressions import CENSORED, TREATMENT
+from fedeffect.messages.learner.regressions import CENSORED, OBSERVED, TREATMENT
 from fedeffect.messages.learner.sparse.model import NamedFlag, SparseModel
 from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 
@@ -39,8 +39,8 @@ class Predictor:
             in_arm = np.vstack([codes, np.full(patients, arm, np.int16)])
             predictors = dict(zip(names, self._linear.of_codes(models.basis.fmap, in_arm), strict=True))
             seen[arm] = expit((2 * arm - 1) * predictors["treatment"])
-            if "observed" in predictors:
-                seen[arm] *= expit(predictors["observed"])
+            if OBSERVED[arm] in predictors:
+                seen[arm] *= expit(predictors[OBSERVED[arm]])
             if CENSORED[arm] in predictors:  # by half way through follow-up
                 seen[arm] *= exp(-exp(np.minimum(predictors[CENSORED[arm]], 2.0)) / 2)
             is_linear = models.linear[names.index("outcome")]

@@ -21,6 +21,8 @@ EVENT = "event"
 
 CENSORED = ("censored controls", "censored treated")
 """Each arm has a model of censoring to itself, since what biases an effect is how the arms' losses differ."""
+OBSERVED = ("observed controls", "observed treated")
+"""The same for the chance that an outcome with no time is recorded."""
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -66,7 +68,7 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
         models += [Model("competing", "log", by_arm=True)] * bool(question.follow_up.competing)
         models += [Model(EVENT, "log", by_arm=True)]
     elif encoding.outcome.unknown:
-        models += [Model("observed", "logistic", by_arm=True)]
+        models += [Model(name, "logistic") for name in OBSERVED]
     design = models_of(question, encoding)
     models += design.models
     covariates = tuple(column.covariate() for column in encoding.columns)

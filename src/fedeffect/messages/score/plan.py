@@ -196,6 +196,8 @@ class ScorePlan(Struct, frozen=True, cache_hash=True):
     doubt: float | UnsetType = UNSET
     """How far another reading of the records, which fits them as well, would raise the main outcome's effect.
     It is a share of the controls' risk."""
+    has_excluded: bool | UnsetType = UNSET
+    """Whether further outcomes have patients whom the main one excludes."""
     is_own: bool = False
     """Whether it is for the sums that one site sends in the open, and not for the network's."""
 

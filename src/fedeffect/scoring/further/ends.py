@@ -6,8 +6,8 @@ from fedeffect.cohort.rows import Alike, Block, Ending, FollowUp, OtherOutcome, 
 from fedeffect.study.conditions import Mask
 
 SAME_TIME = 0.002  # of the horizon, which allows for rounding
-_FEW = 0.005  # of the rows: too few to bias an estimate
-_LEAST_SEEN = 0.25  # of an outcome's losses, for another's model of loss to serve it
+_FEW = 0.005  # of an arm: too few to bias an estimate
+_LEAST_SEEN = 0.75  # of an outcome's losses, for another's model of loss to serve it
 _ENDS_COMPARED = 4  # the latest, so that the work is linear in the outcomes
 
 
@@ -41,15 +41,20 @@ class End:
         apart[other.missing] = False
         return apart
 
-    def suits(self, other: OtherOutcome) -> bool:
+    def suits(self, other: OtherOutcome, treated: Mask) -> bool:
+        """Whether its model of loss can serve that outcome, in both arms."""
         assert other.follow_up is not None
         apart = self.apart(other)
         # An outcome that nearly everyone soon has can say little of who is lost later.
         lost = self._lost.copy()
         lost[other.rows] = other.follow_up.ending == Ending.CENSORED
         lost[other.missing] = False
-        seen = np.count_nonzero(lost & ((self.followed.ending == Ending.CENSORED) | ~self._comparable))
-        return bool(np.count_nonzero(apart) <= _FEW * len(apart) and seen >= _LEAST_SEEN * lost.sum() - 1)
+        seen = lost & ((self.followed.ending == Ending.CENSORED) | ~self._comparable)
+        rows, apart_in, lost_in, seen_in = (
+            np.bincount(each, minlength=2) for each in (treated, treated[apart], treated[lost], treated[seen])
+        )
+        sees_enough = (seen_in >= _LEAST_SEEN * lost_in - 1) | (lost_in - seen_in <= _FEW * rows)
+        return bool(((apart_in <= _FEW * rows) & sees_enough).all())
 
     def _disagreeing(self, other: FollowUp, rows: Places | slice) -> Mask:
         """Whether one is censored while the other is still followed, or `other` is censored at this event."""
@@ -69,9 +74,9 @@ def censored_apart(block: Block) -> list[Alike]:
     main = End.of_main(block)
     ends: list[End] = []
     for place, other in enumerate(block.others):
-        if other.follow_up is None or main.suits(other):
+        if other.follow_up is None or main.suits(other, block.treated):
             continue
-        end = next((each for each in ends[-_ENDS_COMPARED:] if each.suits(other)), None)
+        end = next((each for each in ends[-_ENDS_COMPARED:] if each.suits(other, block.treated)), None)
         if end is None:
             end = End.of_other(other, block.at_risk)
             ends.append(end)

@@ -101,6 +101,8 @@ class _Page:
         checkpoints.check()
         other = self.block.others[regression.place]
         worth, labels = worth.copy(), np.zeros(len(predictor))
+        if regression.arm is not None:
+            worth *= self.block.treated == regression.arm
         if regression.label != "excluded":
             worth[other.excluded] = 0.0
         if regression.label in ("missing", "excluded"):

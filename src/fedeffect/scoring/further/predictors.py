@@ -30,6 +30,7 @@ from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
 MOST_PREDICTOR = 12.0
+_Key = tuple[int, Label, int | None]
 
 
 class Design:
@@ -116,14 +117,15 @@ def _in_a_byte(values: Floats | NDArray[np.int32], unit: float = 1.0) -> Feature
 
 @dataclass(frozen=True)
 class SharedPredictors:
-    """A request's regressions, by the outcome's place and the label."""
+    """A request's regressions, by the outcome's place, the label and any arm."""
 
     factors: Factors | None
-    regressions: dict[tuple[int, Label], Regression]
+    regressions: dict[_Key, Regression]
 
     @classmethod
     def of(cls, request: Message) -> "SharedPredictors":
-        regressions = {(each.place, each.label): each for each in FurtherModels.of(request).regressions}
+        fitted = FurtherModels.of(request).regressions
+        regressions: dict[_Key, Regression] = {(each.place, each.label, each.arm): each for each in fitted}
         return cls(Factors(SharedModels.of(request)) if regressions else None, regressions)
 
     def on(self, rows: ModelRows) -> "Predictors":
@@ -139,13 +141,16 @@ NO_PREDICTORS = SharedPredictors(None, {})
 class Predictors:
     """The same, for some rows."""
 
-    regressions: dict[tuple[int, Label], Regression]
+    regressions: dict[_Key, Regression]
     design: Design | None
     rows: int
 
     def by_arm(self, label: Label, *places: int) -> Floats:
         """(arms, rows), from the first of these outcomes that has such a regression. With none, it is 0."""
         for place in places:
-            if self.design and (regression := self.regressions.get((place, label))):
+            if self.design and (regression := self.regressions.get((place, label, None))):
                 return self.design.by_arm(regression)
+            if self.design and (place, label, 0) in self.regressions:
+                pair = (self.design.by_arm(self.regressions[place, label, arm]) for arm in (0, 1))
+                return floats([each[arm] for arm, each in enumerate(pair)])
         return np.zeros((2, self.rows))

@@ -1,12 +1,12 @@
-"""A site's models of who lacks a further outcome: by a blank, by having had it before, or by censoring.
+"""A site's models of who lacks an outcome: by a blank, by having had it before, or by censoring.
 
 Each is the network's regression, with the site's own level, slopes and multiple of it in either arm. Those
 are drawn towards the network's, so a small site is adjusted as a large one is, and an unusual one can differ.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
-from itertools import pairwise
+from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
@@ -26,11 +26,11 @@ from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.scoring.further.ends import SAME_TIME, End, censored_apart
 from fedeffect.scoring.further.predictors import NO_PREDICTORS, Predictors, SharedPredictors
+from fedeffect.scoring.totals.lost_counts import PAGE_ROWS, LostCounts, pages_of
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
-_PAGE_ROWS = 1 << 16
-_FEW_BLANK, _FEW_EXCLUDED = 0.005, 0.01  # of the rows: too few to bias an estimate
+_FEW_BLANK, _FEW_EXCLUDED = 0.005, 0.01  # of an arm: too few to bias an estimate
 _INTERCEPT_PRECISION, _SLOPE_PRECISION = 0.1, 10.0
 _MULTIPLE_PRECISION = 2.0
 """Of a site's slope on half the shared predictor, which is all of it that a column has room for."""
@@ -39,6 +39,8 @@ _MOST_SHIFT = 3.0  # in the log odds of treatment
 
 _Model = tuple[Label, Alike]
 """A label, and the outcomes that share a model of it."""
+_EARLY: _Model = ("excluded", ())
+"""Of who has the main outcome between day 0 and the landmark."""
 
 
 def linear_basis(problem: Problem) -> Basis:
@@ -55,17 +57,21 @@ class Recording:
     unrecorded: dict[int, int]
     """For an outcome that some arm has no record of: that arm's patients. The other arm would have
     nobody to be compared with, so the outcome counts as missing in both."""
+    losses: dict[int, LostCounts] = field(default_factory=dict)
+    """For the outcomes that count records."""
 
     @classmethod
     def fit(cls, cohort: Cohort, basis: Basis, shared: SharedPredictors) -> "Recording":
-        block = cohort.block(0, _PAGE_ROWS, ())
+        block = cohort.block(0, PAGE_ROWS, ())
         rows = len(block.first)
         models: list[_Model] = [("censored", places) for places in censored_apart(block)]
+        if block.early is not None and _are_many(np.flatnonzero(block.early), block, _FEW_EXCLUDED):
+            models.append(_EARLY)
         unrecorded = {}
         for place, other in enumerate(block.others):
-            if len(other.excluded) > _FEW_EXCLUDED * rows:
+            if _are_many(other.excluded, block, _FEW_EXCLUDED):
                 models.append(("excluded", (place,)))
-            if _FEW_BLANK * rows < len(other.missing) < rows:
+            if _are_many(other.missing, block, _FEW_BLANK) and len(other.missing) < rows:
                 recorded = _marked(other.missing, rows) == 0
                 blank = [
                     arm for arm in (~block.treated, block.treated) if arm.any() and not recorded[arm].any()
@@ -76,18 +82,31 @@ class Recording:
                     models.append(("missing", (place,)))
 
         fitted = cls(shared, basis, {model: np.zeros((2, len(basis) + 1)) for model in models}, unrecorded)
-        count = -(-cohort.rows // _PAGE_ROWS)
-        for start, stop in pairwise(cohort.rows * at // count for at in range(count + 1)) if models else ():
+        pages = [*pages_of(cohort)]
+        for start, stop in pages if models else ():
             page, block = fitted.on(cohort.read(start, stop)), cohort.block(start, stop, ())
             for model, effects in fitted.effects.items():
                 checkpoints.check()
-                effects += floats(list(page.own_effects(model, block))) / count
+                effects += floats(list(page.own_effects(model, block))) / len(pages)
+
+        def plain(place: int, start: int, stop: int) -> Floats:
+            return _against(fitted.on(cohort.read(start, stop)).predictors(("missing", (place,))))
+
+        for place in (places[0] for label, places in models if label == "missing"):
+            if loss := LostCounts.fit(cohort, 1 + place, basis, partial(plain, place)):
+                fitted.losses[place] = loss
         return fitted
 
     @property
     def ends(self) -> list[Alike]:
         """The groups of outcomes whose follow-up does not end with the main outcome's."""
         return [places for label, places in self.effects if label == "censored"]
+
+    def main_shifts(self, cohort: Cohort, start: int, stop: int) -> Floats | None:
+        """As `Recorded.shifts`, for the main outcome."""
+        return (
+            _shifts(self.on(cohort.read(start, stop)).predictors(_EARLY)) if _EARLY in self.effects else None
+        )
 
     def on(self, rows: ModelRows) -> "Recorded":
         return Recorded(self, rows, self.shared.on(rows))
@@ -104,10 +123,14 @@ class Recorded:
     rows: ModelRows
     shared: Predictors
 
-    def chances(self, place: int) -> Floats | None:
+    def chances(self, place: int, block: Block) -> Floats | None:
         """(arms, rows), if many are blank: the chance of a record."""
         blank = self._log_odds("missing", place)
-        return None if blank is None else _against(blank)
+        if blank is None:
+            return None
+        loss = self.recording.losses.get(place)
+        counting = loss and block.counting(1 + place)
+        return loss.chances(counting, self.rows, _against(blank)) if loss and counting else _against(blank)
 
     def shifts(self, place: int) -> Floats | None:
         """If many are excluded: what being at risk adds to each row's log odds of treatment."""
@@ -117,23 +140,27 @@ class Recorded:
     @cached_property
     def leaving(self) -> dict[Alike, Floats]:
         """For each of the `ends`, each row's log hazard of it."""
-        by_arm = {places: self._predictors(("censored", places)) for places in self.recording.ends}
+        by_arm = {places: self.predictors(("censored", places)) for places in self.recording.ends}
         return {places: in_own_arm(self.rows.treated, each) for places, each in by_arm.items()}
 
     def own_effects(self, model: _Model, block: Block) -> Iterator[Floats]:
         """In each arm."""
         label, places = model
-        other, rows = block.others[places[0]], len(block.first)
+        rows = len(block.first)
         worth, exposure = np.ones(rows), np.ones(rows)
-        if label == "censored":
+        if model == _EARLY:
+            assert block.early is not None
+            labels, worth = floats(block.early), floats(~block.prior)
+        elif label == "censored":
             assert block.at_risk is not None
-            followed = End.of_other(other, block.at_risk).followed
+            followed = End.of_other(block.others[places[0]], block.at_risk).followed
             exposure = np.fmax(followed.lived, SAME_TIME)
             labels = floats((followed.ending == Ending.CENSORED) & ~np.isnan(followed.lived))
         elif label == "missing":
+            other = block.others[places[0]]
             labels, worth[other.excluded] = _marked(other.missing, rows), 0.0
         else:
-            labels = _marked(other.excluded, rows)
+            labels = _marked(block.others[places[0]].excluded, rows)
         link = "log" if label == "censored" else "logistic"
         basis = self._basis
         precisions = floats(
@@ -153,9 +180,10 @@ class Recorded:
         ]
 
     def _log_odds(self, label: Label, place: int) -> Floats | None:
-        return self._predictors((label, (place,))) if (label, (place,)) in self.recording.effects else None
+        return self.predictors((label, (place,))) if (label, (place,)) in self.recording.effects else None
 
-    def _predictors(self, model: _Model) -> Floats:
+    def predictors(self, model: _Model) -> Floats:
+        """(arms, rows)."""
         effects, shared = self.recording.effects[model], self.shared.by_arm(model[0], *model[1])
         own = OwnColumns(self._features, self._basis.scales).predict(effects[:, :-1])
         return own + shared * (1 + effects[:, -1:] / 2)
@@ -183,6 +211,12 @@ def _against(log_odds: Floats) -> Floats:
 def _shifts(excluded: Floats) -> Floats:
     control, treated = _against(excluded)
     return log(treated / control).clip(-_MOST_SHIFT, _MOST_SHIFT)
+
+
+def _are_many(places: Places, block: Block, few: float) -> bool:
+    """Whether they are more than this share of either arm."""
+    listed, arms = (np.bincount(each, minlength=2) for each in (block.treated[places], block.treated))
+    return bool((listed > few * arms).any())
 
 
 def _marked(places: Places, rows: int) -> Floats:

@@ -68,9 +68,17 @@ class FurtherScores:
         return cls(recording, ends, weightings(plan, ends) if ends else {}, models)
 
     def sums(
-        self, block: Block, read: ModelRows, fitted: Fitted, whole: WeightedRows
+        self,
+        block: Block,
+        read: ModelRows,
+        fitted: Fitted,
+        whole: WeightedRows,
+        adjusted: WeightedRows | None,
     ) -> Iterator[tuple[Measure, Named]]:
-        """`whole` has the rows that are not trimmed, with the main outcome's weights for censoring."""
+        """`whole` has the rows that are not trimmed, with the main outcome's weights for censoring.
+
+        `adjusted` has the same under the models that also read the subgroups, if there are any.
+        """
         rows = _Rows(block, fitted, self.recording.on(read), self.ends)
         retentions: dict[int, Retention] = {}
         for places, weighting in self.weightings.items():
@@ -80,7 +88,7 @@ class FurtherScores:
         for measure, model in self.models.items():
             outcome = rows.outcome(measure)
             weighted = whole.shifted(outcome.shifts)
-            sums = outcome.sums(weighted, model)
+            sums = outcome.sums(weighted, model, adjusted and adjusted.shifted(outcome.shifts))
             if measure.has_hazards:
                 own = weighted if outcome.chances is None else weighted.recorded(outcome.chances)
                 sums = added([sums, *hazards.of(measure, outcome.listed, own, retentions.get(outcome.place))])
@@ -134,7 +142,7 @@ class _Outcome:
         self.listed: OtherOutcome = rows.block.others[place]
         if place in rows.recorded.recording.unrecorded:
             self.listed = replace(self.listed, missing=np.arange(len(self._treated)))
-        self.chances = rows.recorded.chances(place)
+        self.chances = rows.recorded.chances(place, rows.block)
         self._known = self.listed.is_present(len(self._treated))
         self._predictors = rows.recorded.shared.by_arm("outcome", place)
         self._end = next((end for end in rows.ends if place in end), ())
@@ -152,7 +160,9 @@ class _Outcome:
         censoring = rows.ends[self._end]
         return _TimedModel(hazard, RiskScore.fit(measure, censoring.arms, censoring.imputing, sample))
 
-    def sums(self, rows: WeightedRows, model: MeanModel | _TimedModel) -> Named:
+    def sums(
+        self, rows: WeightedRows, model: MeanModel | _TimedModel, adjusted: WeightedRows | None
+    ) -> Named:
         """All but those of its hazards."""
         measure, known = self._measure, self._known
         scored = self._scored(model, rows.weights)
@@ -162,6 +172,9 @@ class _Outcome:
             sums["imbalance"] = imbalance_sums(measure, population, scored)
         moves = self._rows.fitted.refinement * scored.recorded * scored.residual
         sums["evidence"] = evidence_sums(measure, rows, moves[None])
+        if adjusted:
+            moves = (adjusted.weights - rows.weights) * scored.recorded * scored.residual
+            sums["adjusted"] = evidence_sums(measure, rows, np.where(self._treated, moves, -moves)[None])
         sums["patients"] = rows.patients(rows.inside & known)
         if measure.plan.rows_each > 1:
             sums["absent"] = crude_sum(measure.plan, rows, ~known)

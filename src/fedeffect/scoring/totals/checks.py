@@ -36,16 +36,21 @@ def check_sums(
         followed[sealed.UNKNOWN] = block.ending == np.uint8(Ending.CENSORED)
         followed[sealed.REACHED] = block.ending == np.uint8(Ending.HORIZON)
 
+    ended = masked_sums(followed[:, None] & rows.arms, plain)
+    if block.counting(0):  # a death after a loss is unseen, so those who were followed stand for the others
+        deaths = followed[sealed.DIED] * outcome.recorded * rows.inside
+        most = np.full(2, CLIP_FACTOR * sealed.check_noise(plan))
+        ended[sealed.DIED] = masked_sums(rows.arms, rows.held(deaths, deaths, most))
+
     squares = np.square(outcome.residual) * outcome.recorded * rows.inside
     squares = rows.held(squares, squares, np.full(2, CLIP_FACTOR * sealed.error_noise(plan)))
     errors = np.square(block.treated - propensity) * before, squares
 
-    unlikely = in_tails(plan, propensity) & block.matched
     preference = _preference(plan, propensity)
     sums = {
-        "followed": masked_sums(followed[:, None] & rows.arms, plain),
+        "followed": ended,
         "equipoise": masked_sums((preference >= _PREFERENCES[0]) & (preference <= _PREFERENCES[1]), before),
-        "tails": masked_sums(np.array([unlikely, unlikely & rows.arms]), plain),
+        "tails": unlikely_sums(plan, block, rows, propensity),
         "trimmed": masked_sums(rows.inside, _trimmed(plan, rows) * plain),
         "errors": np.array([masked_sums(eligible.inside, each) for each in errors]),
     }
@@ -55,6 +60,12 @@ def check_sums(
         cells = np.minimum((preference * BINS).astype(np.intp), BINS - 1) + np.uint8(BINS) * block.treated
         sums["propensities"] = np.bincount(cells, rounded(before), 2 * BINS).astype(np.int64)
     return {name: each.ravel() for name, each in sums.items()}
+
+
+def unlikely_sums(plan: ScorePlan, block: Block, rows: WeightedRows, propensity: Floats) -> Whole:
+    """The part "tails"."""
+    unlikely = in_tails(plan, propensity) & block.matched
+    return masked_sums(np.array([unlikely, unlikely & rows.arms]), counted(plan, rows)).ravel()
 
 
 def in_tails(plan: ScorePlan, propensity: Floats) -> Mask:
@@ -72,9 +83,9 @@ def unrecorded_sums(measure: Measure, rows: WeightedRows, known: Mask, chances: 
     if chances is None:
         return np.zeros(4, np.int64)
     unlikely = chances < sealed.TAILS[0] * measure.outcome_plan.recorded
-    return masked_sums(
-        np.array([unlikely, unlikely & rows.arms & known]), counted(measure.plan, rows)
-    ).ravel()
+    plain = counted(measure.plan, rows)
+    in_population = masked_sums(unlikely, plain * rows.members)
+    return np.concatenate([in_population, masked_sums(unlikely & rows.arms & known, plain)])
 
 
 def _trimmed(plan: ScorePlan, rows: WeightedRows) -> Floats:

@@ -176,7 +176,7 @@ class _RiskSets:
             jumps = self._jumps(ratio)
             expected = ratio * np.add.accumulate(jumps)[self.last]
             in_last_cell = ratio[self.struck] * jumps[self.last[self.struck]]
-            expected[self.struck] -= in_last_cell * (1 - _share_lasted(in_last_cell))
+            expected[self.struck] -= in_last_cell * (1 - share_lasted(in_last_cell))
             exposed = np.maximum(self.at_risk(ratio), 1e-300)
             means = np.array([self.at_risk(ratio * row) for row in centred]) / exposed
             weighted = centred * (ratio * np.add.accumulate(self.counts / exposed)[self.last])
@@ -201,12 +201,12 @@ class _RiskSets:
         cells = self.last[self.struck]
         theirs = ratio[self.struck]
         for _ in range(_STEPS_FOR_TIES):
-            unused = np.bincount(cells, theirs * (1 - _share_lasted(theirs * jumps[cells])), CELLS + 1)
+            unused = np.bincount(cells, theirs * (1 - share_lasted(theirs * jumps[cells])), CELLS + 1)
             jumps = self.counts / np.maximum(exposed - unused, 1e-300)
         return jumps
 
 
-def _share_lasted(hazard: Floats) -> Floats:
+def share_lasted(hazard: Floats) -> Floats:
     """The mean share of a cell that is lasted by one who is struck in it, if this is her hazard over it
     all."""
     hazard = np.maximum(hazard, 1e-3)

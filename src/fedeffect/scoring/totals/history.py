@@ -14,10 +14,17 @@ from fedeffect.messages.learner.sparse.request import SHARE_UNIT
 from fedeffect.messages.score import history_balance
 from fedeffect.messages.score.plan import CLIP_FACTOR, ScorePlan
 from fedeffect.messages.sums import Layout, Vector
+from fedeffect.scoring.further.recording import Recording
+from fedeffect.scoring.totals.weighted import WeightedRows
 
 
 def balance_entries(
-    plan: ScorePlan, model: SparseModel, source: CohortHistory, cohort: Cohort, models: SiteFit
+    plan: ScorePlan,
+    model: SparseModel,
+    source: CohortHistory,
+    cohort: Cohort,
+    models: SiteFit,
+    recording: Recording,
 ) -> Vector:
     """The end of the Score round's vector. No patient moves a contrast by over `CLIP_FACTOR` times its
     noise."""
@@ -30,7 +37,8 @@ def balance_entries(
     def of_block(start: int, stop: int, fitted: Fitted) -> Whole:
         block = cohort.block(start, stop, ())
         values = scales[:, block.treated.astype(np.intp)] * is_kept(plan.trim, fitted.described)
-        values[1] *= fitted.weights
+        rows = WeightedRows.of(block, fitted, plan.populations[0].estimand)
+        values[1] *= rows.shifted(recording.main_shifts(cohort, start, stop)).weights
         if fitted.kept is not None and not plan.as_weighted:
             values[0] *= fitted.kept
         if block.excluded is not None:

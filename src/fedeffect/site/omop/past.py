@@ -252,7 +252,9 @@ def _compare_the_same(first: StoredCohort, second: StoredCohort) -> bool:
 
 def _of_concept_sets(design: Design) -> dict[str, tuple[str, str]]:
     """What each column says, and of which concept set. Any other column means the same in every design."""
-    meanings = {columns.NO_PRIOR_OUTCOME: ("history", design.outcomes[0])}
+    meanings = dict.fromkeys(
+        [columns.NO_PRIOR_OUTCOME, design.baseline_rule], ("history", design.outcomes[0])
+    )
     meanings |= {columns.prior(name): ("history", name) for name in design.outcomes}
     meanings |= {columns.days_to(name): ("time", name) for name in design.outcomes}
     meanings |= {name: ("history", name) for name in design.named}

@@ -38,6 +38,7 @@ class PermittedCohort:
         named = {*(column for _, column in uses(question)), *cohort.measurements()}
         named.update([columns.DAY_0] if question.rows_per_patient else ())
         self.kinds = {column: kind for column, kind in cohort.kinds.items() if column in named}
+        self._implied = {columns.first_day_of(name) for name in named.intersection(question.measures or ())}
 
     def keys(self, start: int, stop: int) -> Keys:
         return self._cohort.keys(start, stop)
@@ -46,7 +47,7 @@ class PermittedCohort:
         return self._cohort.read(self._named(column), start, stop)
 
     def _named(self, column: str) -> str:
-        if fold(column) not in self.kinds:
+        if fold(column) not in self.kinds and column not in self._implied:
             raise ColumnMismatch("The request reads a column that its question does not name.")
         return column
 

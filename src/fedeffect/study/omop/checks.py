@@ -18,6 +18,7 @@ def check_design_columns(question: Question) -> None:
     earlier = {*design.demographics, *map(design.flag, design.named), *design.lookbacks}
     earlier |= {column for _, column in uses(question) if columns.measured(column)}
     known = design.later_columns | earlier | {*design.rules, *[columns.UNTREATED] * bool(design.entry)}
+    known.update([design.baseline_rule] * bool(question.follow_up))
     for role, column in uses(question):
         if column == columns.CARE_SITE and column in design.labelled and role not in ("covariate", "cluster"):
             raise StudyError(

@@ -39,6 +39,8 @@ FOLLOWED = "followed_past_landmark"
 NO_PRIOR_OUTCOME = "no_prior_outcome"
 RULES = (ONE_DRUG, OBSERVED, IN_PERIOD, UNTREATED, STAYED, FOLLOWED, NO_PRIOR_OUTCOME)
 """The design's rules are flags. They begin the study's `cohort`, so attrition is counted as for any other."""
+NO_OUTCOME_BY_DAY_0 = "no_outcome_by_day_0"
+"""With a landmark, the part of `NO_PRIOR_OUTCOME` that treatment cannot have caused."""
 
 LARGEST_ID = 10**15 - 1
 _MEASUREMENT = re.compile(r"measurement_(\d{1,15})_unit_(\d{1,15})")
@@ -51,6 +53,11 @@ def prior(outcome: str) -> str:
 
 def days_to(outcome: str) -> str:
     return f"days_to_{outcome}"
+
+
+def first_day_of(measure: str) -> str:
+    """The day of the first record that a measure counts. No study can name it."""
+    return f"first day of {measure}"
 
 
 def measurement(concept: int, unit: int) -> str:

@@ -127,6 +127,11 @@ class Design(Struct, frozen=True, dict=True):
         return self.index.landmark_days or 0
 
     @property
+    def has_landmark(self) -> bool:
+        """An entry's arms are decided after it even on day 0, which a patient must therefore outlive."""
+        return bool(self.landmark or (self.entry and self.entry.landmark_days is not UNSET))
+
+    @property
     def grace(self) -> int:
         """The last day of the grace period, or 0 if there is none."""
         return (self.entry and self.entry.grace_days) or 0
@@ -190,7 +195,7 @@ class Design(Struct, frozen=True, dict=True):
             columns.IN_PERIOD: self.index.study_period is not None,
             columns.UNTREATED: False,  # which is a study's choice
             columns.STAYED: self.from_discharge and not self.grace,
-            columns.FOLLOWED: bool(self.measures and self.landmark),
+            columns.FOLLOWED: bool(self.measures) and self.has_landmark,
             columns.NO_PRIOR_OUTCOME: not self.measures,
         }
         return tuple(rule for rule in columns.RULES if applies.get(rule, True))
@@ -200,6 +205,16 @@ class Design(Struct, frozen=True, dict=True):
         """Those that are known only after day 0."""
         timed = map(columns.days_to, self.outcomes)
         return {*columns.AFTER_DAY_0, *self.outcomes, *timed, *(self.measures or ())}
+
+    @property
+    def counting(self) -> list[str]:
+        """The `measures` that count records, and so need follow-up."""
+        return [name for name in self.measures or () if self.lookbacks[name].take != "latest"]
+
+    @property
+    def baseline_rule(self) -> str:
+        """The flag of those who had not had the main outcome by day 0, for which other outcomes adjust."""
+        return columns.NO_OUTCOME_BY_DAY_0 if self.landmark else columns.NO_PRIOR_OUTCOME
 
     def places(self, names: Iterable[str]) -> list[int]:
         """The numbers by which queries know these concept sets, in rising order."""
@@ -220,7 +235,7 @@ class Design(Struct, frozen=True, dict=True):
         if name in self.outcomes:
             found += [name, columns.days_to(name)]
         if name == self.outcomes[0]:
-            found.append(columns.NO_PRIOR_OUTCOME)
+            found += dict.fromkeys([columns.NO_PRIOR_OUTCOME, self.baseline_rule])
         found += [column for column, lookback in self.lookbacks.items() if lookback.concepts == name]
         return found
 

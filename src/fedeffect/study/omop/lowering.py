@@ -124,7 +124,7 @@ def lowered(study: Study) -> Study:
     if follow_up := study.follow_up:
         times = {name: columns.days_to(name) for name in design.outcomes[1:]}
         if times:  # the models then serve patients who have had the main outcome too
-            covariates += (columns.NO_PRIOR_OUTCOME,)
+            covariates += (design.baseline_rule,)
         follow_up = replace(
             follow_up, times=times or UNSET, origin="discharge" if design.from_discharge else UNSET
         )
@@ -374,6 +374,7 @@ def _check_lookbacks(design: Design) -> None:
 def _check_names(design: Design) -> None:
     """No two columns of the compiled table may have one name."""
     names = Counter([*design.demographics, *columns.AFTER_DAY_0, *columns.RULES, IDENTIFIER])
+    names.update([columns.NO_OUTCOME_BY_DAY_0])
     names.update([*design.concepts, *design.lookbacks])
     for outcome in design.outcomes:
         names.update([columns.prior(outcome), columns.days_to(outcome)])

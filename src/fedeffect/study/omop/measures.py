@@ -83,4 +83,7 @@ def measures_in_words(question: Question) -> Iterator[tuple[str, str]]:
     if any(each.take == "latest" for each in measures.values()):
         yield "Follow-up", "A value is missing for those who were not tested, or who died first."
     if any(each.take != "latest" for each in measures.values()):
-        yield "Follow-up", "Counting stops at death. A count is missing if follow-up ends sooner otherwise."
+        yield (
+            "Follow-up",
+            "Counting stops at death. Those who are lost before it is settled are weighted for.",
+        )

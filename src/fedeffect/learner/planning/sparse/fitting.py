@@ -20,6 +20,7 @@ from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, Request
 _STRIDE = 5.0  # as a multiple of the usual change in a patient's chance
 _LEAST_STRIDE = 0.125
 _LEAST_INFORMATION = 0.001
+_ROWS_FOR_INFORMATION = 5.0  # whose chances are near a third
 _SETTLED, _SETTLED_IF_FEW, _NEGLIGIBLE = 0.03, 0.01, 3.0
 """A short step's chi-squared, as a share of the score's own, and beyond that. In few rows, further steps
 average the noise, and so let the penalty fall."""
@@ -78,7 +79,7 @@ class Fit:
         return int(np.count_nonzero(self.descent.at)) / max(self.signal * self.rows, 1.0)
 
 
-def probes(groups: Groups, fitted: NDArray[np.int32], spread: Floats) -> Iterator[Floats]:
+def probes(request: Request, groups: Groups, fitted: NDArray[np.int32], spread: Floats) -> Iterator[Floats]:
     """Each model's first step, from the tally. That is only a guess, as no group's sums have been vetted."""
     rows = groups.trusted_rows
     gradients, noise = (
@@ -89,12 +90,14 @@ def probes(groups: Groups, fitted: NDArray[np.int32], spread: Floats) -> Iterato
         descent = Descent.at_zero(
             Measured(gradients[m], noise[m]), max(information, _LEAST_INFORMATION) * spread
         )
-        probe = descent.probe(chosen_penalty(descent, rows, _share(groups, m), None))
+        probe = descent.probe(chosen_penalty(descent, rows, _share(request, groups, m, information), None))
         yield probe / max(math.sqrt(linalg.dot(probe * probe, spread)) / _LONGEST_PROBE, 1.0)
 
 
-def _share(groups: Groups, place: int) -> float:
-    """Of the rows that a model reads."""
+def _share(request: Request, groups: Groups, place: int, information: float) -> float:
+    """Of the rows that a model reads. Those of a further one are judged by their `information`."""
+    if request.further_at(place):
+        return min(_ROWS_FOR_INFORMATION * max(information, _LEAST_INFORMATION), 0.5)
     return (1.0, 1 - groups.treated_share, groups.treated_share)[place]
 
 
@@ -132,6 +135,9 @@ def stepped(earlier: Fit | None, request: Request, m: int, groups: Groups, sprea
     blend = blend.given(sites, noises, share, move.fraction, move.progress)
     place = request.moving[m]
     penalty = chosen_penalty(
-        descent, rows, _share(groups, place), signal if earlier and place == TREATMENT else None
+        descent,
+        rows,
+        _share(request, groups, place, information),
+        signal if earlier and place == TREATMENT else None,
     )
     return Fit(descent, penalty, rows, information, signal, place != TREATMENT, noise, blend)

@@ -19,13 +19,13 @@ from fedeffect.learner.planning.sparse.penalty import SMALL_ROWS
 from fedeffect.learner.planning.trust import Groups
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, band_counts
+from fedeffect.messages.learner.sparse.further import FurtherTarget
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import (
     COEFFICIENT_UNIT,
     MOST_ROOM,
     SHARE_UNIT,
     Request,
-    sparse_models,
 )
 from fedeffect.messages.sums import Total
 
@@ -40,6 +40,10 @@ _ROWS_EACH, _FEW_COLUMNS = 4, 600
 """A column is fitted for so many rows at most, since the noise's variance is columns / rows of
 sampling's. Twice as many are checked for balance, and those are all fitted if they are few."""
 _SPARE, _LEAST_ROOM = 1.5, 8000  # rows
+_ROOTS_OF_INFORMATION = 1.0
+"""Patients with less information than so many roots of the study's can bias it by about a standard error
+times their imbalance."""
+_UNSEEN = 0.2  # of the main outcome's censoring in that arm. With less, its model serves the others
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
 
@@ -100,14 +104,16 @@ class State:
         return _after_step(state, groups)
 
 
-def begin(problem: Problem, windows: int, sizes: Mapping[str, int]) -> State:
+def begin(
+    problem: Problem, windows: int, sizes: Mapping[str, int], further: tuple[FurtherTarget, ...] = ()
+) -> State:
     """`sizes` has the cohorts' rows, as far as they are known."""
     rows = sum(sizes.values())
     bits = min(max(int(rows).bit_length() + 4, 14), 18)
     none = np.zeros(0, np.int32)
     histories = Histories(bits, none, windows)
     request = Request("count", 0, problem, histories, none, none, np.zeros((0, 2, 0), np.int16))
-    return State(replace(request, room=_room(rows)), _unfitted(request, none, none))
+    return State(replace(request, room=_room(rows), further=further), _unfitted(request, none, none))
 
 
 def _room(rows: float) -> int:
@@ -131,7 +137,8 @@ def _after_count(state: State, groups: Groups) -> State | SparseModel:
 
 
 def _after_tally(state: State, groups: Groups) -> State | SparseModel:
-    request = state.request
+    asked, needed = state.request, _needed(state.request, groups)
+    request = replace(asked, further=tuple(filter(None, map(asked.further_at, needed))))
     rows = groups.trusted_rows
     width = request.histories.width
     patients = groups.sum("patients")
@@ -147,10 +154,29 @@ def _after_tally(state: State, groups: Groups) -> State | SparseModel:
     if not (fitted < width).any():
         return model
     spread = spread[fitted] / rows
-    pairs = np.array([_coefficients(0 * probe, probe) for probe in probes(groups, fitted, spread)])
+    pairs = np.array([_coefficients(0 * probe, probe) for probe in probes(asked, groups, fitted, spread)])[
+        needed
+    ]
     request = replace(request, stage="step", fitted=fitted, shares=shares[fitted], asks_leanings=True)
     request = replace(request, coefficients=pairs, strides=(1.0,) * len(pairs), arms=(0, 0))
     return replace(state, request=request, model=model, rows=rows, spread=spread, is_apart=True)
+
+
+def _needed(request: Request, groups: Groups) -> list[int]:
+    """The places of the models to fit. A further one must have enough patients to move an estimate."""
+    information = groups.sum("information")[:, 0]
+    sure = _SURE * np.sqrt(groups.noise("information")[:, 0])
+    enough = _ROOTS_OF_INFORMATION * math.sqrt(max(information[TREATMENT], 0.0))
+
+    def least(target: FurtherTarget) -> float:
+        if target.kind == "prior":
+            return enough
+        if target.kind == "later" and target.arm is not None:
+            return max(enough, _UNSEEN * float(information[1 + target.arm]))
+        return 0.0
+
+    further = enumerate(map(request.further_at, range(request.models)))
+    return [at for at, each in further if each is None or information[at] > max(least(each), sure[at])]
 
 
 def _after_step(state: State, groups: Groups) -> State | SparseModel:
@@ -197,10 +223,20 @@ def _coefficients(*points: Floats) -> NDArray[np.int16]:
 
 
 def _unfitted(request: Request, checked: NDArray[np.int32], shares: NDArray[np.int32]) -> SparseModel:
-    count = len(sparse_models(request.problem))
+    count = request.models
+    of_prior = (at for at in range(count) if request.further_at(at) == FurtherTarget("prior"))
     coefficients = np.zeros((count, request.histories.width), np.int16)
     centres, scales, errors = np.zeros(count + 1), np.ones(count + 1), np.zeros((2, 0), np.int16)
-    return SparseModel(request.histories, checked, shares, coefficients, centres, scales, errors)
+    return SparseModel(
+        request.histories,
+        checked,
+        shares,
+        coefficients,
+        centres,
+        scales,
+        errors,
+        of_prior=next(of_prior, None),
+    )
 
 
 def _with_fit(model: SparseModel, request: Request, m: int, fit: Fit) -> SparseModel:

@@ -13,7 +13,7 @@ from fedeffect.learner.site.passes import Sample
 from fedeffect.learner.site.sparse.flags import StoredFlags
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
-from fedeffect.learner.site.sparse.targets import target_of
+from fedeffect.learner.site.sparse.targets import Target, further_target, target_of
 from fedeffect.learner.site.stages import Sums, page_sums
 from fedeffect.messages.learner.regressions import TREATMENT
 from fedeffect.messages.learner.sparse.columns import band_flags, breadth, discretion
@@ -39,14 +39,29 @@ def answer(request: Request, source: CohortHistory, site: str) -> Vector:
             cells, weight = source.history.patients(rows, request.histories.bits, MOST_CONCEPTS)
             return {"cells": cells, "weight": floats([weight])}
         design = _Design(request, source, flags.of_rows(page.start, page.stop), sample)
-        if request.stage == "tally":
-            return _tally(request, design, sample)
-        return _step(request, design, sample, site in request.contrary)
+        targets = [_target(request, place, source, page, sample, site) for place in request.moving]
+        return (_tally if request.stage == "tally" else _step)(request, design, sample, targets)
 
     sums = page_sums(of_page, source.cohort, request.problem, source.cohort.rows)
     # Many small sites' faint residuals would otherwise all be rounded to zero.
     dither = Stream("dither", site, request.number).uniform(request.layout.size) - 0.5
     return request.layout.pack(sums["arms"], sums, dither)
+
+
+def _target(
+    request: Request, place: int, source: CohortHistory, page: Page, sample: Sample, site: str
+) -> Target:
+    if asked := request.further_at(place):
+        assert source.courses is not None
+        target = further_target(asked, sample, source.courses, source.table_rows(page.start, page.stop))
+    else:
+        target = target_of(
+            sample, sparse_models(request.problem)[place], source.at_risk(page.start, page.stop)
+        )
+    is_of_treatment = asked.kind == "prior" if asked else place == TREATMENT
+    return (
+        replace(target, labels=1 - target.labels) if is_of_treatment and site in request.contrary else target
+    )
 
 
 def _moments(values: Floats) -> Floats:
@@ -84,9 +99,9 @@ class _Design:
         )
 
 
-def _tally(request: Request, design: _Design, sample: Sample) -> Sums:
+def _tally(request: Request, design: _Design, sample: Sample, targets: list[Target]) -> Sums:
     weights, nothing = design.weights, np.zeros((len(request.moving), sample.rows))
-    residuals, _, information = _residuals(request, design, sample, False, None, nothing, nothing)
+    residuals, _, information = _residuals(request, design, sample, targets, None, nothing, nothing)
     patients, *gradient = design.column_sums(np.vstack([np.ones(sample.rows), residuals]))
     return {
         "patients": patients,
@@ -97,12 +112,12 @@ def _tally(request: Request, design: _Design, sample: Sample) -> Sums:
     }
 
 
-def _step(request: Request, design: _Design, sample: Sample, is_contrary: bool) -> Sums:
+def _step(request: Request, design: _Design, sample: Sample, targets: list[Target]) -> Sums:
     earlier, latest = request.coefficients.astype(np.int64).transpose(1, 0, 2)
     of_history, of_bands = design.row_sums(np.vstack([earlier, latest]))
     before, after = np.split((of_history + of_bands) * COEFFICIENT_UNIT, 2)
     scores = floats(of_history[len(earlier) :] * COEFFICIENT_UNIT)
-    residuals, changes, information = _residuals(request, design, sample, is_contrary, before, after, scores)
+    residuals, changes, information = _residuals(request, design, sample, targets, before, after, scores)
     gradient, changed = np.split(design.column_sums(np.vstack([residuals, changes])), 2)
     moments = floats([_moments(score) for score in scores])
     sums = {"gradient": gradient, "change": changed, "information": information, "moments": moments}
@@ -119,7 +134,7 @@ def _residuals(
     request: Request,
     design: _Design,
     sample: Sample,
-    is_contrary: bool,
+    targets: list[Target],
     before: Floats | None,
     after: Floats,
     scores: Floats,
@@ -127,10 +142,7 @@ def _residuals(
     """For each model: its rows' residuals after the step, their changes over it, and its information."""
     columns = own_columns(sample, request.problem, design.breadth)
     residuals, changes, information = np.zeros_like(scores), np.zeros_like(scores), np.zeros((len(scores), 2))
-    for m, place in enumerate(request.moving):
-        target = target_of(sample, sparse_models(request.problem)[place])
-        if is_contrary and place == TREATMENT:
-            target = replace(target, labels=1 - target.labels)
+    for m, target in enumerate(targets):
         rows = target.rows
         if not len(rows):
             continue

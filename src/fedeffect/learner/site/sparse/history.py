@@ -1,7 +1,7 @@
 """The histories of a cohort's rows, read in blocks whose memory does not depend on the table."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -12,8 +12,10 @@ from fedeffect.cohort.store import Pieces
 from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message, sha256
 from fedeffect.exact.sparse import SparseFlags
+from fedeffect.learner.site.sparse.courses import Courses
 from fedeffect.learner.site.sparse.flags import Result, StoredFlags, chunks_of
 from fedeffect.messages.learner.sparse.columns import Histories
+from fedeffect.study.conditions import Mask
 from fedeffect.study.omop.events import History, Rows
 from fedeffect.support.caching import cached_property
 
@@ -44,6 +46,17 @@ class CohortHistory:
     """It differs between any two cohorts, or encodings, that may share a workspace."""
     has_repeats: bool = False
     """Whether any patient has several rows."""
+    courses: Courses | None = None
+
+    def at_risk(self, start: int, stop: int) -> Mask:
+        """Whether each of these rows is at risk of the main outcome."""
+        rows = self.table_rows(start, stop)
+        return self.courses.at_risk(rows) if self.courses else np.ones(len(rows), bool)
+
+    def prior(self, start: int, stop: int) -> Mask:
+        """Whether each had it by day 0."""
+        assert self.courses is not None
+        return self.courses.prior(self.table_rows(start, stop))
 
     @cached_property
     def _edges(self) -> Rows:
@@ -73,7 +86,10 @@ class CohortHistory:
                 firsts[start:stop] - firsts[start]
             ]
 
-        return CohortHistory(_FirstRows(self.cohort, firsts), self.history, table_rows, f"{self.name} firsts")
+        cohort = _FirstRows(self.cohort, firsts)
+        return replace(
+            self, cohort=cohort, table_rows=table_rows, name=f"{self.name} firsts", has_repeats=False
+        )
 
     def flags(self, histories: Histories) -> StoredFlags:
         workspace, cells = self.cohort.workspace, histories.cells

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedeffect.exact import linalg
-from fedeffect.exact.maths import Floats, total
+from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.rows import Shorts
 from fedeffect.learner.site.pages import PAGE_ROWS, pages
@@ -27,6 +27,7 @@ from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, SHARE_UNIT
+from fedeffect.study.conditions import Mask
 
 _LEAST_PATIENTS, _MOST_CELLS = 11, 1 << 15  # of the cells that the site adds to the network's
 _ROWS_EACH = 16  # for each flag that it adds to the model, at least
@@ -52,7 +53,8 @@ def with_own_steps(
     def moved() -> Shorts:
         histories, steps, mean = _steps(scored, model, source, problem, missed, was_counted)
         moves, scores = _row_sums(source.flags(histories), steps), scored.scores.copy()
-        codes = scores[TREATMENT] + (moves - mean) * CODE_UNIT / model.scales[TREATMENT]
+        moves = (moves - mean) * (~source.prior(0, len(moves)) if model.of_prior else 1.0)
+        codes = scores[TREATMENT] + moves * CODE_UNIT / model.scales[TREATMENT]
         scores[TREATMENT] = np.rint(codes).clip(-CODE_LIMIT, CODE_LIMIT)
         return scores
 
@@ -74,7 +76,7 @@ def _steps(
     score, breadth = (
         scored.scores[[TREATMENT, -1], : page.rows] * model.scales[[TREATMENT, -1], None] / CODE_UNIT
     )
-    lines = _lines(Sample.of(page, problem), problem, score, breadth)
+    lines = _lines(Sample.of(page, problem), problem, score, breadth, source.at_risk(0, page.rows))
 
     design = source.flags(histories).of_rows(0, page.rows)
     residuals, weights = _errors(lines, score)
@@ -124,10 +126,10 @@ def _known(model: SparseModel, histories: Histories) -> tuple[Floats, NDArray[np
     return shares, is_chosen, errors
 
 
-def _lines(sample: Sample, problem: Problem, score: Floats, breadth: Floats) -> OwnLines:
+def _lines(sample: Sample, problem: Problem, score: Floats, breadth: Floats, at_risk: Mask) -> OwnLines:
     """A site that clearly chooses treatment the other way round fits the chance of being a control."""
     target, columns = target_of(sample, TREATMENT), own_columns(sample, problem, breadth)
-    lines = OwnLines.of(columns, target, np.ones(sample.rows))
+    lines = OwnLines.of(columns, target, floats(at_risk))
     terms = _errors(lines, 0 * score)[0] * (score - total(score) / len(score))
     if total(terms) < -_SURE * math.sqrt(total(terms * terms)):
         return replace(lines, regression=lines.regression._replace(labels=1 - target.labels))
@@ -136,8 +138,8 @@ def _lines(sample: Sample, problem: Problem, score: Floats, breadth: Floats) -> 
 
 def _errors(lines: OwnLines, score: Floats) -> tuple[Floats, Floats]:
     """Each row's residual and weight."""
-    chances = lines.chances(score)
-    return lines.regression.labels - chances, chances * (1 - chances) + _TINY
+    chances, worth = lines.chances(score), lines.regression.worth
+    return worth * (lines.regression.labels - chances), worth * chances * (1 - chances) + _TINY
 
 
 def _row_sums(design: StoredFlags, coefficients: Floats) -> Floats:

@@ -6,6 +6,7 @@ import numpy as np
 
 from fedeffect.cohort.model_rows import Derived, ModelRows
 from fedeffect.exact.rows import Shorts
+from fedeffect.exact.sparse import SparseFlags
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.messages.learner.problem import CODE_LIMIT
 from fedeffect.messages.learner.sparse.model import OF_TREATMENT, SparseModel
@@ -17,8 +18,12 @@ class Scored(Derived):
 
     @classmethod
     def of(cls, model: SparseModel, source: CohortHistory) -> "Scored":
+        def of_rows(flags: SparseFlags, rows: slice) -> Shorts:
+            codes = model.codes(flags)
+            return model.apart(codes, source.prior(rows.start, rows.stop)) if model.of_prior else codes
+
         def scores() -> Shorts:
-            return np.hstack(list(source.flags(model.histories).each(lambda flags, _: model.codes(flags))))
+            return np.hstack(list(source.flags(model.histories).each(of_rows)))
 
         return cls(source.cohort, source.recall(model.message(), scores))
 

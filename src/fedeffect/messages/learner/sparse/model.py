@@ -16,6 +16,7 @@ from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT, Covariate
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, breadth
 from fedeffect.messages.learner.sparse.request import COEFFICIENT_UNIT, SHARE_UNIT
+from fedeffect.study.conditions import Mask
 from fedeffect.study.omop.domains import Domain
 from fedeffect.support.caching import cached_property
 
@@ -62,6 +63,8 @@ class SparseModel:
     named: tuple[NamedFlag, ...] = ()
     decisive_domains: tuple[Domain, ...] = ()
     """The optional domains that may hold a flag which clearly sways the treatment."""
+    of_prior: int | None = None
+    """The place of any model of the treatment of those who had the main outcome by day 0."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -73,7 +76,7 @@ class SparseModel:
     @property
     def scores(self) -> int:
         """How many codes it gives a patient."""
-        return len(self.scales) + _PARTS
+        return len(self.scales) + _PARTS + bool(self.of_prior)
 
     @property
     def of_noise(self) -> float:
@@ -96,6 +99,18 @@ class SparseModel:
         scores = np.array([*flags.row_sums(coefficients) * COEFFICIENT_UNIT, breadth(flags.lengths)])
         standard = (scores - centres[:, None]) / scales[:, None]
         return np.rint(standard * CODE_UNIT).clip(-CODE_LIMIT, CODE_LIMIT).astype(np.int16)
+
+    def apart(self, codes: Shorts, prior: Mask) -> Shorts:
+        """The `codes`, such that those with a `prior` main outcome share no slope with the rest.
+
+        They have their own model's score, and the main one's again, since theirs may rest on few patients.
+        """
+        assert self.of_prior
+        again = codes[TREATMENT] * prior
+        codes = codes.copy()
+        codes[OF_TREATMENT] *= ~prior
+        codes[self.of_prior] *= prior
+        return np.insert(codes, self.of_prior, again, axis=0)
 
     def _lines(self, whole: Floats) -> Floats:
         """(3, flags): the propensity's coefficients and their parts, in COEFFICIENT_UNITs, were they `whole`.

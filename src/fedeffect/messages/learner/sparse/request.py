@@ -16,6 +16,7 @@ from fedeffect.exact.message import Message
 from fedeffect.exact.typed_message import from_message, to_message
 from fedeffect.messages.learner.regressions import CENSORED, TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories, graded_noise
+from fedeffect.messages.learner.sparse.further import FurtherTarget, noise_multiples
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.messages.score.sealed import part
 from fedeffect.messages.sums import COUNT_NOISE, Layout, Part
@@ -68,11 +69,13 @@ class Request:
     contrary: tuple[str, ...] = ()
     """The sites that choose treatment the other way round. They fit the chance of being a control."""
     settled: tuple[int, ...] = ()
-    """The places of the `sparse_models` that have converged. The other fields leave them out."""
+    """The places of the models that have converged. The other fields leave them out."""
     room: int = MOST_ROOM
     """The rows for which the sums have bits."""
     arms: tuple[int, int] = (0, 0)
     """About how many patients each has in the smallest total. A count of many can bear more noise."""
+    further: tuple[FurtherTarget, ...] = ()
+    """The models that follow the `sparse_models`."""
 
     def message(self) -> Message:
         return to_message(self, _KEY)
@@ -83,7 +86,15 @@ class Request:
 
     @property
     def moving(self) -> list[int]:
-        return [at for at in range(len(sparse_models(self.problem))) if at not in self.settled]
+        return [at for at in range(self.models) if at not in self.settled]
+
+    @property
+    def models(self) -> int:
+        return len(sparse_models(self.problem)) + len(self.further)
+
+    def further_at(self, place: int) -> FurtherTarget | None:
+        first = self.models - len(self.further)
+        return self.further[place - first] if place >= first else None
 
     @property
     def history_columns(self) -> int:
@@ -107,12 +118,15 @@ class Request:
         information = part("information", [[coarse / 3, COUNT_NOISE * MOST_SCORE**2 / 16]] * models)
         shares = np.where(self.fitted < self.histories.width, self.shares * SHARE_UNIT, 1.0)
         multiple = _ON_EARLY_GRADIENTS if self.number < _EARLY_ROUNDS else _ON_LATE_GRADIENTS
-        parts = [self._by_column("gradient", [[1.0]] * models, shares, multiple), information]
+        sharing = floats([1.0] * len(sparse_models(self.problem)) + noise_multiples(self.further))[
+            self.moving, None
+        ]
+        parts = [self._by_column("gradient", [[1.0]] * models, shares, multiple * sharing), information]
         if self.stage == "tally":  # whose shares are guesses, perhaps without some sites
             counts = (self._by_column(name, 1.0, 1.0, _ON_SHARES) for name in ("patients", "spread"))
             return Layout((*parts, *counts, part("moments", [moments])), count_noise=of_counts)
         parts += [
-            self._by_column("change", floats(self.strides)[:, None], shares, _ON_CHANGES),
+            self._by_column("change", floats(self.strides)[:, None], shares, _ON_CHANGES * sharing),
             part("moments", [moments] * models),
         ]
         if self.asks_leanings:
@@ -120,7 +134,7 @@ class Request:
             parts.append(part("leanings", np.full(lines, COUNT_NOISE * np.sqrt(lines))))
         return Layout(tuple(parts), count_noise=of_counts)
 
-    def _by_column(self, name: str, reach: ArrayLike, shares: ArrayLike, multiple: float) -> Part:
+    def _by_column(self, name: str, reach: ArrayLike, shares: ArrayLike, multiple: Floats | float) -> Part:
         """Sums of values within `reach` of zero, over these shares of the rows: journal/word-widths.md."""
         noise = multiple * floats(reach) * self.noise
         unit = np.ldexp(1 / _STEPS_IN_PATIENT, np.frexp(floats(reach))[1] - 1)

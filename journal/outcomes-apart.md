@@ -1,0 +1,42 @@
+# Outcomes apart
+
+## The problem
+
+A study of OMOP tables with further outcomes fits its models on everyone who is at risk of any of them. Three scripts showed that one outcome then changed another's answer.
+Patients with a prior main outcome diluted the lasso (0.065 for 0). The flag that told them apart held events up to the landmark (0.00 for 0.054). And censoring was learned only until the main outcome (-0.05 for 0).
+A fourth showed that the history never said who lacked a measure (-0.12 for 0).
+
+## Options
+
+Only the last was built. The others were weighed on paper, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| Two whole fits, one on the main outcome's patients and one on everyone | The main estimate would keep its very bits. But nearly every real study has controls, and each would pay twice in bytes, time and privacy |
+| Fit on the main outcome's patients, and treat the rest as a late site | A small hospital has ten such patients, and a prior outcome is often their strongest confounder. Its own fit cannot learn that |
+| Keep the landmark in the flag, and take it out of the further outcomes' weights again | Their outcome models read the flag too, through both scores. A doubly robust score with a mediator in its outcome model is biased even with right weights |
+| Fit the one score of censoring on all of follow-up | Loss after the main outcome often has other causes. Adding an outcome would again change the main one's model |
+| A lasso at each site for each further need | It costs no round and no privacy, but 200 small hospitals would each learn nothing |
+| **More sparse models, on rows that do not overlap** | Chosen |
+
+## What was built
+
+- The treatment and censoring scores are fitted on those at risk of the main outcome, as in a study with no other.
+- Those who had it by day 0 have their own model of treatment. The dense learner then gets three columns where it had one: the main score in those at risk, the same in the rest, and the rest's own score. The second is there because the rest may be too few to learn much, while their doctors mostly think alike.
+- Each arm has a model of censoring after the main outcome, with delayed entry.
+- A study of measures has a pair of models for each value, up to six pairs, and one pair for all its counts. The sixth serves all the values that are left, by their mean.
+- They run in the same rounds. After the tally, any with too little information is dropped, so a study that needs none pays only for that round's longer answer.
+
+A patient is in one model of treatment, and her time is split between the two of censoring. So a timed study tells no more of her than before. A study of measures has no censoring scores, and its first pair takes their place. Any further pairs share a quarter of that, and the budget charges 0.5 for it.
+
+Patients whose main outcome came between day 0 and the landmark are in neither model of treatment. No covariate marks them. The main outcome treats them as any further outcome treats its prior cases: each site fits the chance of that in each arm, and corrects the propensity by Bayes's rule.
+
+## Wrong guesses
+
+- The first build read the days at risk as a column. Every test in one process passed. On real nodes the site's guard refused a column that the question does not name, the tally was lost three times, and the study **published with no history at all**: 0.144 for 0. The tests' world now puts that guard in front of its tables.
+- Making the outcome unknown for all who are not at risk looked cleaner. But a term's mean square is taken over the outcome's rows, so the columns that tell the rest apart would have had none, and would have lost their place among the leading terms.
+
+## What is left
+
+- The dense models are still shared. They find products with the flag where the two groups differ, as the test shows for age, but the main estimate is not the same to the bit with and without further outcomes.
+- A further outcome's allowance for overlap takes in barred patients who are not at risk of it. That is too wide, and never too narrow.
