@@ -76,3 +76,22 @@ The expected failure checks that share, since the bias itself is too faint for a
 - About 0.2 standard errors of bias is there in any order. We put it down to the lasso, and have not shown that.
 - The dense fits' noise is not raised for a patient's days. With 6 days, one patient moved an entry about twice as far as in a study with a landmark. Those sums are seen only in totals.
 - A site stores up to 32 histories for an entry. No large site was timed.
+
+## Outcomes that leave the choices open
+
+A timed main outcome ends a patient's choices. A further outcome cannot, or asking about it would change the others. So each keeps its own weights: one who has it on day s counts under "start" as herself, and under "do not start" with her weight up to that day. Her later choices are ignored for that outcome alone.
+
+The day itself is the hard part, as it is for the main outcome. With U events on a day with no start and S on a day with one, there are two simple rules for "do not start". These were worked out on paper.
+
+| Rule | Right if | Wrong if |
+|---|---|---|
+| U / (1 - p) | Starts come first, whatever the drug does at once | An event prevents that day's start. It is then too high by the odds of a start |
+| U + S | The drug does nothing on its first day, in either order | It harms at once, as in anaphylaxis. Half or more of the harm is then lost |
+
+So the Census counts S for each outcome, and the S that U would imply. Their ratio, plus one standard error and at most 1, is the share of the odds that U gets. That is the first rule unless the days of a start clearly lack events. Both sums have about one for each patient, where the main outcome's are weighted, so they cost little privacy.
+
+With 3% bleeding in 20,000 patients, both arms were within 0.006 of the truth in each of five orders of events and starts, and with a harm at once.
+
+It costs one more pass over the days of choice in the Census and in Score, at a site that has such events. An outcome with its own weights sums its hazards over every row.
+
+**What is left.** If the drug prevents such an outcome on its first day, the data look like events that prevent starts, and that day's benefit is partly lost. The main outcome's interval allows for that doubt, and a further outcome's does not.

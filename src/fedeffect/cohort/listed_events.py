@@ -17,7 +17,7 @@ from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.events import CohortTable
 from fedeffect.study.omop.measures import measures_behind
-from fedeffect.study.other_outcomes import Other, other_outcomes
+from fedeffect.study.other_outcomes import every_outcome, other_outcomes
 from fedeffect.study.table import BLOCK_ROWS
 
 _NOBODY = np.zeros(0, np.intp)
@@ -75,9 +75,7 @@ def with_measures(block: Block, rows: Places, question: Question, table: CohortT
     days, died = at_risk_at(table, rows)
 
     def counting(outcome: int) -> Counting | None:
-        text, kind, _ = (Other(question.outcome, question.outcome_type, None), *other_outcomes(question))[
-            outcome
-        ]
+        text, kind, _ = every_outcome(question)[outcome]
         names = measures_behind(question, text, is_number=kind == "continuous")
         measures = [(question.measures or {})[name] for name in names]
         if any(each.take == "latest" for each in measures):

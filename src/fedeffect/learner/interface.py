@@ -49,6 +49,8 @@ class Fitted:
     outcome's residual, it is that outcome's `evidence`."""
     kept: NDArray[np.bool_] | None = None
     """(n,): the rows that are counted as patients, if not all are. The others may still have weights."""
+    own_weights: Mapping[int, Floats] = field(default_factory=dict)
+    """(n,), by an outcome's number: those that it takes in place of the `weights`, if any differ."""
 
     @property
     def described(self) -> Floats:

@@ -37,6 +37,14 @@ def other_outcomes(question: Question) -> list[Other]:
     return others
 
 
+def every_outcome(question: Question) -> list[Other]:
+    """The main one, and then the others. Their places here are their numbers."""
+    main = Other(
+        question.outcome, question.outcome_type, question.follow_up.time if question.follow_up else None
+    )
+    return [main, *other_outcomes(question)]
+
+
 def untimed(question: Question) -> list[str]:
     """A survival study's secondary outcomes that name no time, and so take the main outcome's."""
     if question.follow_up is None:

@@ -170,6 +170,15 @@ def _first_days(engine: Engine, design: Design) -> Iterator[Entries]:
             WHERE list_contains({counted}, id) AND day BETWEEN first_day AND last_day GROUP BY id, row""",
             lambda at, _: columns.first_day_of(names[at]),
         )
+    if design.grace and not design.measures:
+        sets = list(design.concepts)
+        yield from _entries(
+            engine,
+            f"""SELECT place AS id, 0 AS unit, row, min(day) AS value
+            FROM ({outcome_records(design, "named")}) JOIN outcomes USING (place)
+            WHERE day <= {design.grace:d} GROUP BY place, row HAVING NOT bool_or(is_prior)""",
+            lambda place, _: columns.first_day_of(sets[place]),
+        )
 
 
 def _covered_days(engine: Engine, design: Design) -> Iterator[Entries]:

@@ -57,7 +57,7 @@ class StoredCohort:
         self.kinds: Mapping[str, Kind] = {
             name: "text" if name in self._levels else "number" for name in numbers
         }
-        self._first_days = {*map(columns.first_day_of, design.counting)}
+        self._first_days = {*map(columns.first_day_of, design.counting or design.outcomes)}
         self._timed = {columns.days_to(outcome): outcome for outcome in design.outcomes}
 
     def keys(self, start: int, stop: int) -> Keys:

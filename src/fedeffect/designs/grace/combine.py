@@ -17,7 +17,7 @@ _MOST_ON_START = 1.5  # a judgement
 class Combine(combine.Combine):
     def diagnostics(self) -> Iterator[Diagnostic]:
         reading = self.network.everyone
-        shares, ratios, _ = sums.Findings.of(reading.totals.plan)
+        shares, ratios, *_ = sums.Findings.of(reading.totals.plan)
         discharged = shares[sums.DISCHARGED]
         is_common = discharged > MOST_WITHOUT_CHOICE + 3 * NOISE / float(total(reading.rows))
         yield verdict(

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedeffect.designs import plan as default
-from fedeffect.designs.grace.sums import MOST_RAISED, WAITED, WEIGHTS, Order
+from fedeffect.designs.grace.sums import EARLY_TIES, MOST_RAISED, WAITED, WEIGHTS, Order
 from fedeffect.exact.maths import Floats, floats, total
 from fedeffect.messages.score.census import NOISE
 from fedeffect.messages.score.plan import ScorePlan
@@ -29,8 +29,15 @@ class Plan(default.Plan):
             design_effects=(control, treated),
             restores_lost=True,
             doubt=tidy([doubt])[0] * bool(question.follow_up),
-            findings=tidy(np.concatenate([shares, ratios, *taken, *other])),
+            findings=tidy(np.concatenate([shares, ratios, *taken, *other, _after_choice(counted)])),
         )
+
+
+def _after_choice(counted: Counted) -> Floats:
+    """It is 1 unless the days of a start have too few events, as when an event prevents that day's start."""
+    on_start, expected = np.maximum(counted.sums(EARLY_TIES), 0.0).T
+    error = np.sqrt(counted.variances(EARLY_TIES)[:, 0] + on_start + 1)
+    return np.minimum((on_start + error) / np.maximum(expected, 1.0), 1.0)
 
 
 def _of_ties(counted: Counted, patients: float, waited: float) -> tuple[Floats, list[Order], float]:

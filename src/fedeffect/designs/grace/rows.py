@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Places
 from fedeffect.designs import rows
+from fedeffect.designs.grace.early import early_outcomes
 from fedeffect.designs.grace.section import Grace
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.random import Keys
@@ -28,9 +29,18 @@ class Rows(rows.Rows):
             entries, days = choices.days(table.keys(0, table.rows), grace)
             starts = choices.started[entries] & (days == choices.last[entries])
             return Copies(table, choices, entries, starts, days)
-        follows_both = ~choices.started & (choices.last < grace) & (use == "score")
-        entries = np.arange(table.rows, dtype=np.int32).repeat(1 + follows_both)
-        return Copies(table, choices, entries, choices.started[entries] | are_clones(entries), None)
+        is_cloned = np.zeros(table.rows, bool)
+        if use == "score":
+            is_cloned = _follows_both(choices, grace)
+            for early in early_outcomes(self.question, table, choices).values():
+                is_cloned[early.entries[~early.on_start(choices)]] = True
+        entries = np.arange(table.rows, dtype=np.int32).repeat(1 + is_cloned)
+        return Copies(table, choices, entries, choices.started[entries] ^ are_clones(entries), None)
+
+
+def _follows_both(choices: Choices, grace: int) -> Mask:
+    """Whether each entry's choices ended before the last day, with no start."""
+    return ~choices.started & (choices.last < grace)
 
 
 def are_clones(entries: NDArray[np.int32]) -> Mask:
@@ -66,7 +76,7 @@ class Copies:
         treated: Mask,
         days: NDArray[np.int8] | None,
     ) -> None:
-        self._table, self._choices = table, choices
+        self.table, self._choices = table, choices
         self.entries, self.treated, self.days = entries, treated, days
         self.rows, self.kinds, self.provenance = len(entries), table.kinds, table.provenance
         self.history = _Moved(
@@ -80,14 +90,14 @@ class Copies:
         return np.array([days, days > self._choices.discharged[self.entries[rows]]], np.int16)
 
     def keys(self, start: int, stop: int) -> Keys:
-        return self._copied(self._table.keys, start, stop)
+        return self._copied(self.table.keys, start, stop)
 
     def read(self, column: str, start: int, stop: int) -> Values:
         if fold(column) == columns.TREATED:
             return floats(self.treated[start:stop])
         if self.days is not None and columns.measured(fold(column)):
-            return self._table.at_choices(fold(column), start, max(min(stop, self.rows), start))
-        return self._copied(lambda *span: self._table.read(column, *span), start, stop)
+            return self.table.at_choices(fold(column), start, max(min(stop, self.rows), start))
+        return self._copied(lambda *span: self.table.read(column, *span), start, stop)
 
     def flag(self, column: str, start: int, stop: int) -> None:
         return None
@@ -97,7 +107,7 @@ class Copies:
 
     def events(self, outcome: str, start: int, stop: int) -> Events | None:
         entries = self.entries[start:stop]
-        found = self._table.events(outcome, int(entries[0]), int(entries[-1]) + 1)
+        found = self.table.events(outcome, int(entries[0]), int(entries[-1]) + 1)
         if found is None:
             return None
         days = np.zeros(entries[-1] + 1 - entries[0])
@@ -106,17 +116,17 @@ class Copies:
         return Events(np.flatnonzero(days > 0), days[days > 0], np.flatnonzero(days < 0))
 
     def at_risk(self, start: int, stop: int) -> tuple[Floats, Mask]:
-        both = self._copied(lambda *span: np.column_stack(self._table.at_risk(*span)), start, stop)
+        both = self._copied(lambda *span: np.column_stack(self.table.at_risk(*span)), start, stop)
         return both[:, 0], both[:, 1] == 1
 
     def measurements(self) -> dict[str, int]:
-        return self._table.measurements()
+        return self.table.measurements()
 
     def choices(self) -> Choices:
         return self._choices
 
     def at_choices(self, measurement: str, start: int, stop: int) -> Floats:
-        return self._table.at_choices(measurement, start, stop)
+        return self.table.at_choices(measurement, start, stop)
 
     def _copied(self, read: Callable[[int, int], Any], start: int, stop: int) -> Any:
         entries = self.entries[start:stop].astype(np.intp)

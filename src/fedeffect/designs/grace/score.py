@@ -7,11 +7,12 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
-from fedeffect.cohort.rows import Ending
+from fedeffect.cohort.rows import Ending, Places
 from fedeffect.designs import score
+from fedeffect.designs.grace.early import Early, early_outcomes
 from fedeffect.designs.grace.rows import Copies
 from fedeffect.designs.grace.section import Grace
-from fedeffect.designs.grace.sums import SHAPES, WEIGHTS, Findings, Order
+from fedeffect.designs.grace.sums import EARLY_TIES, SHAPES, WEIGHTS, Findings, Order
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
@@ -23,6 +24,8 @@ from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.score.census import NOISE
 from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.score.sealed import TAILS
+from fedeffect.study.conditions import Mask
+from fedeffect.study.other_outcomes import every_outcome
 
 _KEEPING, _COARSE, _CHANCE, _LAST_CHANCE = range(4)
 _HEAVIEST = 1e4
@@ -60,21 +63,45 @@ class Score(score.Score):
 
         sums = np.sum([of_block(*span) for span in self.cohort.spans()], axis=0) / ONE
         parts = np.split(sums, np.cumsum([math.prod(each) for each in SHAPES.values()]))
-        return {name: its.reshape(shape) for (name, shape), its in zip(SHAPES.items(), parts, strict=False)}
+        found = {name: its.reshape(shape) for (name, shape), its in zip(SHAPES.items(), parts, strict=False)}
+        return found | {EARLY_TIES: self._early_ties(request)}
+
+    def _early_ties(self, request: Message) -> Floats:
+        """Of each patient's first entry."""
+        choices = cast(Copies, self.cohort.view).choices()
+        ties, is_counted = (
+            np.zeros((len(every_outcome(question_of(request))), 2)),
+            np.zeros(len(choices.last), bool),
+        )
+        outcomes = self._early(request)
+        for span in self.cohort.spans() if outcomes else ():
+            is_counted[self.cohort.table_rows(*span)] = self.cohort.block(*span, ()).first
+        for number, (early, chances) in outcomes.items():
+            on_start = early.on_start(choices)
+            terms = floats([on_start, ~on_start * np.minimum(early.odds(chances), CLIP_FACTOR * NOISE)])
+            ties[number] = summed(rounded(terms * is_counted[early.entries])) / ONE
+        return ties
 
     def weighting(self, request: Message) -> score.Weighting:
         plan = header_of(request).totals
         assert plan
-        _, ratios, orders = Findings.of(plan)
+        _, ratios, orders, after_choice = Findings.of(plan)
         chances, view, grace = self._chances(request), cast(Copies, self.cohort.view), _days(request)
         last, _, ending, started = view.choices()
+        settled = {
+            number: (early.entries, early.weights(view.choices(), its, after_choice[number], grace))
+            for number, (early, its) in self._early(request).items()
+        }
 
         def weighted(start: int, stop: int, fitted: Fitted) -> Fitted:
             rows = self.cohort.read(start, stop)
             entries = view.entries[self.cohort.table_rows(start, stop)]
             weights, coarse, waiting, on_last = floats(chances[:, entries])
             waited, ended = last[entries] == grace, ending[entries]
-            is_own, is_weighted = rows.treated == started[entries], ~rows.treated | waited
+            is_own = rows.treated == started[entries]
+            # Any other row is a clone only for the sake of an early outcome.
+            counts = is_own | (~started[entries] & ~waited)
+            is_weighted = (~rows.treated | waited) & counts
 
             def under(order: Order) -> Floats:
                 # Under "start", those who ended on the last day with no start already count for themselves.
@@ -82,7 +109,7 @@ class Score(score.Score):
                 tied = np.where(rows.treated, on_start, weights * order.raised[ended])
                 plain = np.where(~is_own & (last[entries] == grace - 1), order.lowered[ended], 1.0)
                 through = weights * np.where(waited, order.through[rows.treated.astype(np.intp)], 1.0)
-                return np.where(is_weighted, np.where(ended > 0, tied, through), plain)
+                return np.where(is_weighted, np.where(ended > 0, tied, through), plain * counts)
 
             taken, other = map(under, orders)
             signs = np.where(rows.treated, 1.0, -1.0)
@@ -102,12 +129,41 @@ class Score(score.Score):
                 evidence=evidence,
                 refinement=refinement + signs * (other - taken) / FURTHER,  # as the plan's `doubt` does
                 kept=is_own,
+                own_weights={
+                    number: _with_settled(taken, entries, rows.treated, *each)
+                    for number, each in settled.items()
+                    if each[0].searchsorted(entries[0]) < each[0].searchsorted(entries[-1], "right")
+                },
             )
 
         return weighted
 
     def subgroups_weighting(self, request: Message) -> score.Weighting:
         return self.weighting(request)
+
+    def _early(self, request: Message) -> dict[int, tuple[Early, Floats]]:
+        """By the outcome's number, with each entry's chance of a start on each day."""
+        scored = cast(Copies, self.cohort.view)
+        outcomes = early_outcomes(question_of(request), scored.table, scored.choices())
+        if not outcomes:
+            return {}
+        cohort, models = self.learning(request)
+        view, usual = cast(Copies, cohort.view), SharedModels.of(request).treated_share
+        listed = np.unique(np.concatenate([each.entries for each in outcomes.values()]))
+        chances = np.zeros((len(listed), _days(request) + 1), np.float32)
+
+        def of_block(start: int, stop: int, fitted: Fitted) -> None:
+            assert view.days is not None
+            rows = cohort.table_rows(start, stop)
+            places = np.minimum(listed.searchsorted(view.entries[rows]), len(listed) - 1)
+            is_listed = listed[places] == view.entries[rows]
+            held = held_propensity(fitted.propensity[is_listed], usual)
+            chances[places[is_listed], view.days[rows[is_listed]]] = held
+
+        list(models.each(of_block, cohort.spans()))
+        return {
+            at: (each, floats(chances[listed.searchsorted(each.entries)])) for at, each in outcomes.items()
+        }
 
     def _chances(self, request: Message) -> NDArray[np.float32]:
         """For each entry: the weight of its choices, and the same under the coarse models; its chance of no
@@ -132,6 +188,15 @@ class Score(score.Score):
 
         list(models.each(of_block, cohort.spans()))
         return found
+
+
+def _with_settled(
+    usual: Floats, entries: NDArray[np.int32], treated: Mask, early: Places, weights: Floats
+) -> Floats:
+    """Some rows' weights for one outcome. The entries that had it `early` have these in each arm."""
+    places = np.minimum(early.searchsorted(entries), len(early) - 1)
+    theirs = np.minimum(in_own_arm(treated, weights[:, places]), _HEAVIEST)
+    return np.where((early[places] == entries) & ~np.isnan(theirs), theirs, usual)
 
 
 def _days(request: Message) -> int:

@@ -87,8 +87,11 @@ class FurtherScores:
         hazards = HazardSums(whole, block.at_risk)
         for measure, model in self.models.items():
             outcome = rows.outcome(measure)
-            weighted = whole.shifted(outcome.shifts)
-            sums = outcome.sums(weighted, model, adjusted and adjusted.shifted(outcome.shifts))
+            weighted = whole.weighted(fitted.own_weights.get(measure.outcome)).shifted(outcome.shifts)
+            adjusting = None
+            if adjusted:
+                adjusting = adjusted.shifted(outcome.shifts).weights - whole.shifted(outcome.shifts).weights
+            sums = outcome.sums(weighted, model, adjusting)
             if measure.has_hazards:
                 own = weighted if outcome.chances is None else weighted.recorded(outcome.chances)
                 sums = added([sums, *hazards.of(measure, outcome.listed, own, retentions.get(outcome.place))])
@@ -160,10 +163,8 @@ class _Outcome:
         censoring = rows.ends[self._end]
         return _TimedModel(hazard, RiskScore.fit(measure, censoring.arms, censoring.imputing, sample))
 
-    def sums(
-        self, rows: WeightedRows, model: MeanModel | _TimedModel, adjusted: WeightedRows | None
-    ) -> Named:
-        """All but those of its hazards."""
+    def sums(self, rows: WeightedRows, model: MeanModel | _TimedModel, adjusting: Floats | None) -> Named:
+        """All but those of its hazards. `adjusting` is what the subgroups' models add to each weight."""
         measure, known = self._measure, self._known
         scored = self._scored(model, rows.weights)
         population = rows.only(self._population)
@@ -172,8 +173,8 @@ class _Outcome:
             sums["imbalance"] = imbalance_sums(measure, population, scored)
         moves = self._rows.fitted.refinement * scored.recorded * scored.residual
         sums["evidence"] = evidence_sums(measure, rows, moves[None])
-        if adjusted:
-            moves = (adjusted.weights - rows.weights) * scored.recorded * scored.residual
+        if adjusting is not None:
+            moves = adjusting * scored.recorded * scored.residual
             sums["adjusted"] = evidence_sums(measure, rows, np.where(self._treated, moves, -moves)[None])
         sums["patients"] = rows.patients(rows.inside & known)
         if measure.plan.rows_each > 1:

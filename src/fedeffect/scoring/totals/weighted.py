@@ -170,6 +170,10 @@ class WeightedRows:
             return min(most_rows, 1.0)
         return np.minimum(most_rows / np.bincount(self.patient, self.inside).clip(1.0), 1.0)[self.patient]
 
+    def weighted(self, weights: Floats | None) -> "WeightedRows":
+        """With an outcome's own weights, if it has any."""
+        return self if weights is None else replace(self, weights=weights)
+
     def shifted(self, shifts: Floats | None) -> "WeightedRows":
         """With so much added to each row's log odds of treatment."""
         if shifts is None:

@@ -38,7 +38,7 @@ class PermittedCohort:
         named = {*(column for _, column in uses(question)), *cohort.measurements()}
         named.update([columns.DAY_0] if question.rows_per_patient else ())
         self.kinds = {column: kind for column, kind in cohort.kinds.items() if column in named}
-        self._implied = {columns.first_day_of(name) for name in named.intersection(question.measures or ())}
+        self._implied = {*map(columns.first_day_of, named)}
 
     def keys(self, start: int, stop: int) -> Keys:
         return self._cohort.keys(start, stop)

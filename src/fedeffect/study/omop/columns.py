@@ -55,9 +55,12 @@ def days_to(outcome: str) -> str:
     return f"days_to_{outcome}"
 
 
-def first_day_of(measure: str) -> str:
-    """The day of the first record that a measure counts. No study can name it."""
-    return f"first day of {measure}"
+def first_day_of(name: str) -> str:
+    """The day of the first record that a measure counts, or of an outcome in a grace period.
+
+    No study can name it.
+    """
+    return f"first day of {name}"
 
 
 def measurement(concept: int, unit: int) -> str:

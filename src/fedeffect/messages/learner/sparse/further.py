@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from fedeffect.study.model import Question
 from fedeffect.study.omop.measures import measures_behind
-from fedeffect.study.other_outcomes import for_every_outcome, other_outcomes
+from fedeffect.study.other_outcomes import every_outcome, for_every_outcome
 
 Kind = Literal["prior", "later", "lost", "untested"]
 """
@@ -40,10 +40,9 @@ def further_targets(question: Question) -> tuple[FurtherTarget, ...]:
         return FurtherTarget("prior"), FurtherTarget("later", 0), FurtherTarget("later", 1)
     if not question.measures:
         return ()
-    outcomes = [(question.outcome, question.outcome_type), *(each[:2] for each in other_outcomes(question))]
     read = dict.fromkeys(
         name
-        for text, kind in outcomes
+        for text, kind, _ in every_outcome(question)
         for name in measures_behind(question, text, is_number=kind == "continuous")
     )
     values = [name for name in read if question.measures[name].take == "latest"]
