@@ -12,12 +12,12 @@ STUDY = cdm.study()
 SHARES = np.append(np.geomspace(0.3, 0.05, 300), np.linspace(0.95, 1.0, 30))
 
 
-def histories_of(folder, shares_if_treated):
-    """With four draws of the noise, at one site of 2,000 patients, whose treatment is by lot."""
+def histories_of(folder, shares_if_treated, patients=2000):
+    """With four draws of the noise, at one site whose treatment is by lot."""
     rng, database = np.random.default_rng(0), cdm.Database()
     codes = np.arange(len(SHARES)) + 1000
     database.rows["concept"] += [(int(code), f"Code {code}", "Condition", "S") for code in codes]
-    for person in range(2000):
+    for person in range(patients):
         drug, shares = (cdm.TARGET_PILL, shares_if_treated) if person % 2 else (cdm.COMPARATOR_PILL, SHARES)
         bleed = int(rng.exponential(1500)) + 1
         database.patient(person, (drug, 0, None, 90), (cdm.GUT_BLEED, min(bleed, 900)), periods=[(-500, 800)])
@@ -35,7 +35,7 @@ def test_noise_gives_no_large_difference_in_a_flag_that_nearly_everyone_has(tmp_
 
 
 def test_a_true_difference_in_such_a_flag_is_reported_at_its_size(tmp_path):
-    before = [each.before for each in histories_of(tmp_path, np.append(SHARES[:-1], 0.85))]
+    before = [each.before for each in histories_of(tmp_path, np.append(SHARES[:-1], 0.85), 8000)]
     assert np.mean([each.largest for each in before]) == pytest.approx(
         0.15 / np.sqrt(0.075 * 0.925), rel=0.25
     )

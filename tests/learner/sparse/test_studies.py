@@ -13,6 +13,7 @@ from fedeffect.messages.cohort.concept_counts import ConceptCount, ConceptCounts
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.study.parse import parse_study
 from tests.data.omop import records as cdm
+from tests.worlds.wards import redrawn
 
 STUDY = cdm.study(negative_controls=["nail"], concepts={"nail": [cdm.NAIL]})
 CODES = np.arange(1000, 1200)
@@ -81,10 +82,15 @@ def test_censoring_by_codes_that_have_no_part_in_treatment_is_allowed_for(tmp_pa
 
 
 def test_the_histogram_of_overlap_has_about_the_true_tails(tmp_path):
-    estimate, propensities = study_of(tmp_path, (2500, 2500), confounding=0.4)
-    counts = np.add(estimate.overlap.treated, estimate.overlap.control)
-    middles = np.convolve(estimate.overlap.edges, [0.5, 0.5], "valid")
-    assert np.sqrt(np.cov(middles, fweights=counts)) == pytest.approx(propensities.std(), rel=0.2)
+    """One draw of the noise moves its spread by about 13%."""
+    made = [hospital(seed, 2500, confounding=0.4) for seed in range(2)]
+    tables = {f"site{at}": cdm.compiled(database, tmp_path, STUDY) for at, (database, _) in enumerate(made)}
+    spreads = []
+    for draw in range(6):
+        overlap = run_study(parse_study(STUDY).question(), tables, **redrawn(draw)).estimate.overlap
+        middles = np.convolve(overlap.edges, [0.5, 0.5], "valid")
+        spreads.append(np.sqrt(np.cov(middles, fweights=np.add(overlap.treated, overlap.control))))
+    assert np.mean(spreads) == pytest.approx(np.concatenate([each for _, each in made]).std(), rel=0.2)
 
 
 def test_trimming_removes_about_as_many_patients_as_are_truly_out_of_range(tmp_path):
