@@ -5,10 +5,13 @@ import math
 import numpy as np
 import pytest
 
+from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.noise import Noise
 from fedeffect.disclosure.sealing.totals import totals_of
 from fedeffect.messages.protocol import Limits
-from tests.worlds.wards import BINARY, covers, entry, rows_of, run, ward, wards
+from fedeffect.planning.planner import first_step
+from fedeffect.site.answers import answer
+from tests.worlds.wards import BINARY, covers, entry, known, rows_of, run, study, tables, ward, wards
 
 CHOSEN = "n = 700 AND hiv = 1"
 EVERYONE_ELSE = f"NOT ({CHOSEN})"
@@ -344,3 +347,20 @@ def test_a_span_that_one_patient_has_does_not_show_in_the_noise():
         return np.mean(np.log([each.estimate.standard_error for each in runs]))
 
     assert abs(error(1) - error(0)) < 0.35
+
+
+@known("K31: a narrow cohort's columns are described from one sample, so two can be compared exactly")
+def test_the_quantiles_of_two_columns_do_not_show_the_one_patient_between_them(tmp_path):
+    """Each pair differs only if she has HIV. Their factors would find any difference within the rounding."""
+    pairs = {f"a{at}": f"{1 + at / 10} * lab" for at in range(10)}
+    pairs |= {f"b{at}": f"{1 + at / 10} * (lab + 99 * ({CHOSEN}))" for at in range(10)}
+    asked = study(derived=pairs, covariates=[*pairs], cohort="n BETWEEN 600 AND 800").question()
+
+    def differing(secret, draw):
+        table = tables(hospitals(secret))["site_0"]
+        draft = answer(first_step(asked).request, "site_0", table, Limits(secret=draw), Workspace(tmp_path))
+        spreads = dict(zip(asked.described, draft.summary.arrays["spreads"], strict=False))
+        return any(spreads[f"a{at}"] != spreads[f"b{at}"] for at in range(10))
+
+    well, ill = (sum(differing(secret, str(draw)) for draw in range(10)) for secret in (0, 1))
+    assert ill <= well + 2, (well, ill)
