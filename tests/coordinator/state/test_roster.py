@@ -22,10 +22,10 @@ FAULTS = {
 }
 
 
-def roster_of(sites):
+def roster_of(sites, limits=None):
     roster = Roster()
     for site, table in tables(sites).items():
-        profile = standing_profile(table, table.kinds, Limits(), Workspace(Path()))
+        profile = standing_profile(table, table.kinds, limits or Limits(), Workspace(Path()))
         raw = {name: msgspec.Raw(msgspec.json.encode(each)) for name, each in profile.items()}
         rows = table.rows - table.rows % 11
         member = records.SiteMembership(
@@ -45,6 +45,16 @@ def test_a_bound_rests_only_on_columns_that_are_coded_as_the_others_are(fault):
     bound = roster.bounding(question, ["site_3"], roster.chosen_by(question).participants, {})()["site_3"]
     assert truth.sum() <= bound.rows <= (600 if fault == "none" else 3010)
     assert bound.table_rows >= 3000
+
+
+@pytest.mark.parametrize("min_cell", [11, 30])
+def test_no_draw_of_the_noise_makes_a_left_joined_flag_bound_a_cohort(min_cell):
+    sites, question = wards(1500, 1500, 1500), study(cohort="diabetes = 0").question()
+    sites["site_2"]["diabetes"] = FAULTS["left join"][2](sites["site_2"]["diabetes"])
+    for draw in range(15):
+        roster = roster_of(sites, Limits(min_cell=min_cell, secret=str(draw)))
+        participants = roster.chosen_by(question).participants
+        assert roster.bounding(question, ["site_2"], participants, {})()["site_2"].rows > 1400
 
 
 def test_a_profile_of_an_earlier_protocol_bounds_nothing():

@@ -170,8 +170,12 @@ def _is_doubted(convention: Convention, own: Description) -> bool:
 
 
 def _is_one_or_blank(own: Description) -> bool:
-    """As a failed mapping leaves a column, or a left join a flag, whose blanks then stand for no."""
-    is_constant = any(own.share(level) > 0.99 for level in own.levels if level != "0")
+    """As a failed mapping leaves a column, or a left join a flag, whose blanks then stand for no.
+
+    Noise and rounding, to the step that all its counts share, can show a few others where there are none.
+    """
+    few = max(0.01 * own.filled, 3 * math.gcd(own.patients, own.blanks, *own.levels.values()))
+    is_constant = any(own.filled - count <= few for level, count in own.levels.items() if level != "0")
     is_constant |= own.kind == Kind.TEXT and not own.levels  # one word for everyone is not named
     return own.blanks > 0 and (is_constant or own.kind == Kind.BLANK)
 
