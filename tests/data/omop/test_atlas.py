@@ -310,3 +310,55 @@ def test_episodes_are_read_with_the_settings_in_a_sites_home(tmp_path):
     (tmp_path / "site.toml").write_text('[source]\npath = "export"\ndate_order = "dmy"')
     found = CliRunner().invoke(main, ["episodes", str(tmp_path / "cohort.json"), "--tables", str(tmp_path)])
     assert found.stdout == expected and "1,2000-01-02," in expected
+
+
+def weighty(database, tmp_path, document):
+    doubts = cdm.compiled(database, tmp_path, in_study("bleed", document)).provenance.doubts
+    return {each.reason for each in doubts if each.could_matter and not each.only_warns}
+
+
+@pytest.mark.parametrize(
+    ("unknown", "limits", "doubts"),
+    [
+        (9_999_999, {"Op": "gte", "Value": 4}, {"codes for unknown"}),
+        (9_999_999, {"Op": "bt", "Value": 4, "Extent": 30}, set()),
+        (None, {"Op": "gte", "Value": 4}, {"blank values"}),
+        (5, {"Op": "gte", "Value": 4}, set()),
+    ],
+)
+def test_the_values_that_a_definition_compares_are_accounted_for(tmp_path, unknown, limits, doubts):
+    database = cdm.Database()
+    for person in range(900):
+        value = 0.5 + person / 200 if person % 3 else unknown if unknown != 5 else 4 + person / 900
+        database.patient(person, (cdm.TARGET, 0), (cdm.CREATININE, 2 + person % 13, value, cdm.MG_DL))
+    document = definition(event("Measurement", TEST, **HIGH | {"ValueAsNumber": limits}))
+    assert weighty(database, tmp_path, document) == doubts
+
+
+@pytest.mark.parametrize("visit", [None, 7])
+def test_records_that_lack_the_visit_which_a_definition_needs_are_counted(tmp_path, monkeypatch, visit):
+    for table in ("condition_occurrence", "visit_occurrence"):
+        monkeypatch.setitem(cdm.COLUMNS, table, f"{cdm.COLUMNS[table]} visit_occurrence_id")
+    database = cdm.Database()
+    for person in range(60):
+        bleed = cdm.BLEED, 5, None, None, 7 if person % 2 else visit
+        database.patient(person, (cdm.TARGET, 0), bleed, (cdm.ADMISSION, 5, 9, 7))
+    document = definition(event(VisitType=[{"CONCEPT_ID": cdm.ADMISSION}]))
+    assert weighty(database, tmp_path, document) == (set() if visit else {"unread records"})
+
+
+def test_older_spellings_give_the_same_definition_and_a_misspelt_option_is_refused():
+    def spelt(days, date, gap, **keys):
+        since = event(OccurrenceStartDate={"Value": date, "Op": "gte"})
+        rules = [group(related(ULCERS, -10, 0, count=days))]
+        return definition(since, rules=rules, before=days, CollapseSettings={"EraPad": gap}, **keys)
+
+    today = spelt(30, "2018-04-01", 73_051)
+    for older in (
+        spelt("30", "2018-4-1", 999_999, expressionType="SIMPLE"),
+        spelt([30], ["2018-04-01"], 73_051),
+    ):
+        assert parse_study(in_study("bleed", older)) == parse_study(in_study("bleed", today))
+    misspelt = json.loads(json.dumps(today).replace("includeDescendants", "includeDescendents"))
+    with pytest.raises(StudyError, match="includeDescendents"):
+        parse_study(in_study("bleed", misspelt))

@@ -178,3 +178,17 @@ AGAIN = entry_study("admission", "again")
 def test_a_rule_that_reads_a_later_day_is_refused(document, message):
     with pytest.raises(StudyError, match=message):
         parse_study(document)
+
+
+@pytest.mark.parametrize(
+    ("document", "name"),
+    [
+        (measured(new_users={"outcome_washout_days": 90}), "bleed"),
+        (entry_study("admission", "again", "discharge", outcome_washout_days=90), "admission"),
+    ],
+)
+def test_a_washout_that_would_do_nothing_is_refused(document, name):
+    with pytest.raises(
+        StudyError, match=rf'`outcome_washout_days`.* concepts = "{name}", days = \[-90, -1\]'
+    ):
+        parse_study(document)

@@ -42,11 +42,12 @@ def test_further_outcomes_change_no_others_patients_days_or_stays(tmp_path, even
     draw, folder = random.Random(event + origin), crowded(event).write(tmp_path / "cdm")
     outcomes = ["again", *(name for name in SETS if name not in (event, "target"))]
     keys = draw.choice([{"landmark_days": 2}, {"landmark_days": 2}, {"grace_days": 2}])
-    keys |= {"episodes": draw.choice(["all", "all", "first"]), "outcome_washout_days": draw.choice([0, 3])}
+    keys["episodes"], washout = draw.choice(["all", "all", "first"]), draw.choice([0, 3])
     lookbacks = {
         "moves": {"concepts": "any_bed", "days": [-5, keys.get("landmark_days", 0)], "take": "count"}
     }
     for main in draw.sample(outcomes, 2):
+        keys["outcome_washout_days"] = washout * (main != "again")
         alone = entry_study(event, main, origin, **keys) | {"lookbacks": lookbacks}
         together = alone | {"concepts": SETS | {"again": {"next": event}}}
         together |= {"secondary_outcomes": [name for name in outcomes if name != main]}

@@ -36,7 +36,7 @@ _COUNTED_AS = {
     "unclosed visits": "unended records",
     _READ_ELSEWHERE: "other units",
 }
-_OFTEN_SOUND = ("unended records", "blank ends", "blank values", "blank positions")
+_OFTEN_SOUND = ("unended records", "blank ends", "blank values", "blank positions", "short periods")
 """Sound tables have many of these, so a site may have more than a harmless share. Results then warn."""
 _ROUGH_DATES = {"month": "dayofmonth(date) IN (1, 15)", "year": "dayofyear(date) IN (1, 182, 183)"}
 _MANY_ROUGH = 250  # thousandths of a patient's dates, where chance gives under a tenth
@@ -247,7 +247,8 @@ def _put_readings(engine: Engine, design: Design, read: list[Reading]) -> None:
     engine.run("CREATE TEMP TABLE codes (id BIGINT, unit BIGINT, value FLOAT)")
     for at, lookback in valued.items():
         for unit in lookback.units:
-            codes = _codes(engine, places[lookback.concepts], unit)
+            own = f"matches WHERE place = {places[lookback.concepts]} AND unit = {unit:d}"
+            codes = codes_for_unknown(engine, own)
             engine.run(f"INSERT INTO codes SELECT {at}, {unit:d}, unnest($codes::FLOAT[])", codes=codes)
 
 
@@ -263,11 +264,11 @@ def _in_other_units(design: Design, reading: Reading) -> dict[str, Lookback]:
     }
 
 
-def _codes(engine: Engine, place: int, unit: int) -> list[float]:
+def codes_for_unknown(engine: Engine, records: str) -> list[float]:
     """As in a flat table's column. A number that is 0 for most says that they had none."""
     values = engine.arrays(
-        f"""SELECT value::DOUBLE AS value FROM matches WHERE place = {place} AND unit = {unit:d}
-        AND value IS NOT NULL ORDER BY hash(person, day, value), value LIMIT {_CHECKED_VALUES}"""
+        f"""SELECT value::DOUBLE AS value FROM (FROM {records})
+        WHERE isfinite(value) ORDER BY hash(person, day, value), value LIMIT {_CHECKED_VALUES}"""
     )["value"]
     is_zero_one = has_pile_of_zeros(values) and 2 * np.count_nonzero(values == 0) < len(values)
     return [*codes_among(values).tolist(), *[0.0] * bool(is_zero_one)]

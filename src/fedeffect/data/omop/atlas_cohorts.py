@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedeffect.data.omop.accounts import ADJUSTING, Count, readings
+from fedeffect.data.omop.atlas_values import count_values
 from fedeffect.data.omop.codesets import cdm_table
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.episodes import SiteScope, site_scope
@@ -46,13 +47,14 @@ def find_atlas_cohorts(engine: Engine, tables: Tables, design: Design, resolved:
     with site_scope(engine, tables, design.definitions, names, _JUDGED) as scope:
         refine(engine, scope, design, late)
         counts = [*_count_unread(engine, tables, design, resolved, scope, names)]
+        counts += count_values(engine, design, resolved, scope)
     return Judged(counts, dict.fromkeys(sorted(late), len(judged)) if one_in > 1 else {})
 
 
 def _count_unread(
     engine: Engine, tables: Tables, design: Design, resolved: Resolved, scope: SiteScope, names: Sequence[str]
 ) -> Iterator[Count]:
-    """A definition reads only some tables, under stored concepts. It may ask for units, or visits' ends."""
+    """A definition reads only some tables, under stored concepts. It may ask for units, visits or ends."""
     reads = [
         read for name in names for read in design.definitions.reads(name) if read.concepts and read.table
     ]
@@ -62,7 +64,7 @@ def _count_unread(
         (scope.places[read.concepts], unit) for read in reads if "unit" in read.fields for unit in read.ids
     }
     engine.put("sought_units", {"place": [each[0] for each in units], "unit": [each[1] for each in units]})
-    parts = [_as_read(table) for table in sorted({read.table for read in reads if read.table})]
+    parts = [_as_read(design, table, reads) for table in sorted({read.table for read in reads if read.table})]
     codesets = {read.concepts for read in reads}
     members = f"FROM members WHERE {in_sets(design, codesets)}"
     for domain in resolved.domains_of(codesets):
@@ -84,10 +86,13 @@ def _count_unread(
                 yield Count("blank ends", name, unended, used, column, ADJUSTING)
 
 
-def _as_read(table: Table) -> str:
+def _as_read(design: Design, table: Table, reads: Sequence[Read]) -> str:
     is_unended = "NOT coalesce(last_day >= day, false)" if table == "visit" else "false"
     is_read, rows = "true", f"stored_{table}"
     if "unit" in cdm_table(table).fields:
         is_read = "sought_units.unit NOTNULL OR place NOT IN (SELECT place FROM sought_units)"
         rows += " LEFT JOIN sought_units USING (place, unit)"
+    linked = [read.concepts for read in reads if read.table == table and "visit" in read.fields]
+    if linked and table != "visit" and "visit" in cdm_table(table).fields:
+        is_read = f"({is_read}) AND (visit NOTNULL OR NOT {in_sets(design, linked)})"
     return f"SELECT place, person, {is_read} AS is_read, {is_unended} AS is_unended FROM {rows}"

@@ -18,7 +18,7 @@ from fedeffect.data.omop.extract import mark_of_extract
 from fedeffect.data.omop.manifest import FORMAT, RULES, Access, Allowance, CohortManifest
 from fedeffect.data.omop.matches import find_matches, find_other_matches
 from fedeffect.data.omop.patients import EXPOSED, find_patients
-from fedeffect.data.omop.people import count_people
+from fedeffect.data.omop.people import count_people, count_short_periods
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.timeline import look_over
@@ -63,6 +63,7 @@ def compile_cohort(
             *particulars.count_blanks(engine, tables, design, resolved),
             *particulars.count_unplaced(engine, tables, design),
             *count_people(engine, design, resolved, gaps),
+            *count_short_periods(engine, tables, design, resolved),
         ]
         struck = accounts.set_patients(engine, design)
         doubts = tuple(accounts.weigh(engine, tables, design, resolved, counts, struck, source.accept))

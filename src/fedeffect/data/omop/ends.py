@@ -21,6 +21,7 @@ HAS_END: dict[Domain, str] = {
     "visit": "coalesce(last_day >= day, false)",
 }
 _STAY_DAYS = 14  # that a stay may have lasted if its end is not known; a judgement
+_LONG_DAYS, _BY_CHANCE = 90, 10  # admissions of so many days that may end on one date; judgements
 _DRUG, _VISIT = DOMAINS.index("drug"), DOMAINS.index("visit")
 
 
@@ -33,10 +34,12 @@ def check_ends(tables: Tables, table: cdm.CdmTable) -> None:
 def doubtful_ends(records: str) -> str:
     """A query of `doubts`, from one of records as in `matches`, each with whether it `has_end`.
 
-    A record with no end is read as lasting one day, which is in doubt unless most of its like do.
+    A record with no end is read as lasting one day, which is in doubt unless most of its like do. Long
+    admissions that end on one date were closed by the export.
     """
     lasting = f"(FROM ({records}) WHERE domain IN ({_DRUG}, {_VISIT}))"
-    may_last = f"(domain = {_DRUG} OR concept IN ({near.INPATIENT}, {near.EMERGENCY_AND_INPATIENT}))"
+    is_admission = f"concept IN ({near.INPATIENT}, {near.EMERGENCY_AND_INPATIENT})"
+    may_last = f"(domain = {_DRUG} OR {is_admission})"
     return f"""SELECT place, person, day, day + {_STAY_DAYS}::BIGINT AS last_day, reason, false, NULL
         FROM (
             SELECT place, person, day, CASE
@@ -51,4 +54,8 @@ def doubtful_ends(records: str) -> str:
                 GROUP BY place
             ) USING (place)
             WINDOW own AS (PARTITION BY place, person)
-        ) WHERE reason IS NOT NULL"""
+        ) WHERE reason IS NOT NULL
+        UNION ALL SELECT place, person, day, day + {_STAY_DAYS}::BIGINT, 'unclosed visits', false, NULL
+        FROM {lasting}
+        WHERE {is_admission} AND last_day::BIGINT - day > {_LONG_DAYS} AND NOT is_never(last_day)
+        QUALIFY dense_rank() OVER (PARTITION BY place, last_day ORDER BY person) > {_BY_CHANCE}"""

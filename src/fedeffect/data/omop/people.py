@@ -2,10 +2,12 @@
 
 from collections.abc import Iterator, Mapping
 
+from fedeffect.data.omop import cdm
 from fedeffect.data.omop.accounts import ARMS, DECIDING, Count
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.outages import Outage
-from fedeffect.data.omop.patients import IS_AGE
+from fedeffect.data.omop.patients import EXPOSED, IS_AGE
+from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
@@ -49,6 +51,34 @@ def count_people(
     ):
         for reason, count in zip(_DOUBTS, counts, strict=True):
             yield Count(reason, None, count, patients, _COLUMNS.get(reason))
+
+
+def count_short_periods(
+    engine: Engine, tables: Tables, design: Design, resolved: Resolved
+) -> Iterator[Count]:
+    """If periods end with the last visit, those who are not readmitted are the ones who are censored.
+
+    Loss at discharge may be by chance. So no more count than came back and left observation with a visit.
+    """
+    if not (design.from_discharge or design.nexts) or "visit" not in resolved.filled:
+        return
+    visits = tables.read(cdm.EVENTS["visit"], EXPOSED, fields=["person", "day", "last_day"])
+    [(patients, lost, returned)] = engine.rows(
+        f"""SELECT count(DISTINCT person),
+            count(DISTINCT person) FILTER (is_cut AND last_day < day0 + origin + $horizon),
+            count(DISTINCT person) FILTER (is_cut AND latest > coalesce(discharged, day0))
+        FROM (
+            SELECT *, last_day = ended AND last_day NOT IN ({_END_OF_DATA})
+                AND person NOT IN (SELECT person FROM deaths WHERE person NOTNULL) AS is_cut
+            FROM cohort JOIN observed USING (person) LEFT JOIN discharges USING (person, day0) LEFT JOIN (
+                SELECT person, max(day) AS latest, max(greatest(day, last_day)) AS ended FROM {visits}
+                GROUP BY person
+            ) USING (person) WHERE day0 BETWEEN first_day AND last_day
+        )""",
+        horizon=design.horizon,
+    )
+    engine.run(f"DROP TABLE {visits}")
+    yield Count("short periods", None, min(lost, returned), patients)
 
 
 def _one_each(design: Design, order: str) -> str:

@@ -167,7 +167,8 @@ def _first_days(engine: Engine, design: Design) -> Iterator[Entries]:
         yield from _entries(
             engine,
             f"""SELECT id, 0 AS unit, row, min(day) AS value FROM named JOIN lookbacks USING (place)
-            WHERE list_contains({counted}, id) AND day BETWEEN first_day AND last_day GROUP BY id, row""",
+            WHERE list_contains({counted}, id) AND day BETWEEN first_day AND last_day AND NOT is_transfer
+            GROUP BY id, row""",
             lambda at, _: columns.first_day_of(names[at]),
         )
     if design.grace and not design.measures:

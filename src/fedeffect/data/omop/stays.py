@@ -117,7 +117,8 @@ def find_stays(
     if "hospital_stays" in judged:
         runs = merged(f"{spans} is_overnight = 1", "0")
         engine.run(f"INSERT INTO hospital_stays {merged(f'({runs}) UNION ALL FROM stays', '(-1)')}")
-    if design.from_discharge and design.arms[0] not in kinds.sets:
+    is_accounted = design.arms[0] in kinds.sets and kinds.sets.isdisjoint(design.definitions.codesets)
+    if design.from_discharge and not is_accounted:
         _doubt_discharges(engine, design, f"FROM {visits} WHERE is_own = 1")
     engine.run(f"DROP TABLE {rows}; DROP TABLE stay_kinds")
     return kinds

@@ -4,6 +4,7 @@ import datetime
 import functools
 import re
 from collections.abc import Iterator, Sequence
+from difflib import get_close_matches
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -64,6 +65,23 @@ _LISTS = ("sex", "result", "unit", "status", "type", "concept")
 _FRACTIONS = ("value", "quantity", *_RANGES.values())
 _UNCODED = ("death", "observation_period")
 _DISTINCT: dict[str, Any] = {"DOMAIN_CONCEPT": "concept", "START_DATE": "day", "VISIT_ID": "visit"}
+_NUMBERS = (
+    *(
+        "Days",
+        "PriorDays",
+        "PostDays",
+        "GapDays",
+        "Offset",
+        "EraPad",
+        "Coeff",
+        "Count",
+        "Type",
+        "Value",
+        "Extent",
+    ),
+    *("id", "CodesetId", "DrugCodesetId", "CONCEPT_ID"),
+)
+_DATES = ("Value", "Extent", "StartDate", "EndDate")
 
 
 class _Concept(Struct, rename="upper"):
@@ -203,6 +221,7 @@ class _Definition(_Part):
     collapse_settings: _Collapse = msgspec.field(default_factory=_Collapse)
     censor_window: _Dates = msgspec.field(default_factory=_Dates)
     title: object = ""
+    kind: object = msgspec.field(default="", name="expressionType")
     versions: object = msgspec.field(default="", name="cdmVersionRange")
 
 
@@ -215,7 +234,7 @@ def parse_export(text: str, where: str) -> ConceptSet:
                 inner if isinstance(inner, str) else msgspec.json.encode(inner), type=Json
             )
         if "PrimaryCriteria" not in document:
-            return ConceptSet(**msgspec.convert(document, _Expression).lists())
+            return ConceptSet(**msgspec.convert(_respelt(document), _Expression).lists())
     except (ValueError, RecursionError) as error:
         raise StudyError(
             f"The text {where} is not a concept set's JSON as ATLAS exports it, nor a cohort's: {error}."
@@ -229,7 +248,7 @@ def parse_export(text: str, where: str) -> ConceptSet:
 def _translated(document: object) -> Cohort:
     """Raises `StudyError`, which names the first thing that cannot be translated."""
     try:
-        definition = _as(_Definition, _without_blanks(document))
+        definition = _as(_Definition, _without_blanks(_respelt(document)))
         translator = _Translator(definition.concept_sets)
         criteria = tuple(translator.cohort(definition))
         cohort = Cohort(codesets=dict(sorted(translator.used.items())), criteria=criteria)
@@ -249,6 +268,26 @@ def _as(model: type[T], document: object) -> T:
 
 def _refusal(what: str) -> StudyError:
     return StudyError(f"It uses {what[:100]}, which fedeffect does not read.")
+
+
+def _respelt(value: object, key: str = "") -> object:
+    """Older releases quote numbers and do not pad dates, and R puts each single value in a list."""
+    if isinstance(value, dict):
+        found = {name: _respelt(each, name) for name, each in value.items()}
+        options = _Item.__struct_encode_fields__
+        for name in sorted(found.keys() - {*options}) if "concept" in found else ():
+            if found[name] is True and get_close_matches(name[:100], options[1:], cutoff=0.7):  # misspelt
+                raise _refusal(name)
+        return found
+    if isinstance(value, list):
+        is_boxed = len(value) == 1 and not isinstance(value[0], dict | list)
+        return _respelt(value[0], key) if is_boxed else [_respelt(each) for each in value]
+    if isinstance(value, str):
+        if key in _NUMBERS and re.fullmatch(r"-?[0-9]{1,18}(\.[0-9]+)?", value):
+            return float(value) if "." in value else int(value)
+        if key in _DATES and (date := re.fullmatch(r"([0-9]{4})-([0-9]{1,2})-([0-9]{1,2})", value)):
+            return "{}-{:0>2}-{:0>2}".format(*date.groups())
+    return value
 
 
 def _without_blanks(value: object) -> object:
@@ -286,7 +325,7 @@ class _Translator:
                 yield Limit(keep="first" if limit.type == "First" else "last")
         yield from self._exit(definition)
         if not is_single:
-            yield Merge(gap_days=definition.collapse_settings.era_pad - 1)
+            yield Merge(gap_days=min(definition.collapse_settings.era_pad - 1, LONGEST_DAYS))
         if (dates := definition.censor_window) != _Dates():
             yield Clip(first=dates.start_date, last=dates.end_date)
 

@@ -115,6 +115,7 @@ def lowered(study: Study) -> Study:
         measures.check_measures(study, design.landmark)
     _check_concepts(design)
     _check_index(design)
+    _check_outcome_washout(design)
     _check_controls(design, () if study.measures else study.negative_controls)
     _check_lookbacks(design)
     _check_names(design)
@@ -319,6 +320,22 @@ def _check_index(design: Design) -> None:
         raise StudyError("`study_period` must give its first date, and then its last.")
     if design.landmark >= design.horizon and not design.from_discharge:
         raise StudyError("`landmark_days` must be before the horizon.")
+
+
+def _check_outcome_washout(design: Design) -> None:
+    """An earlier record leaves nobody out of a measure or a `next` outcome, so the key would do nothing."""
+    main, others = (
+        design.concepts[design.outcomes[0]],
+        (design.concepts[name] for name in design.outcomes[1:]),
+    )
+    is_idle = design.measures or (main.next and all(each.next or each == _ANY_DEATH for each in others))
+    if (days := design.index.outcome_washout_days) and is_idle:
+        lookback = f'{{ concepts = "{main.next or design.outcomes[0]}", days = [-{days}, -1] }}'
+        raise StudyError(
+            f"`outcome_washout_days` does not apply to {'[measures]' if design.measures else '`next`'}. To "
+            f"leave out earlier cases, add the lookback earlier = {lookback}, "
+            'and write "NOT earlier" in `cohort`.'
+        )
 
 
 def _check_controls(design: Design, controls: tuple[str, ...]) -> None:

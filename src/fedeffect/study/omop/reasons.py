@@ -30,7 +30,9 @@ REASONS: dict[str, Reason] = {
         "many of its records are dated by their month or year alone, and so seem to come before the treatment"
     ),
     "unended records": Reason(
-        "many of its records end on a date that stands for unknown, and would last for ever", 0.5
+        "many of its records end on a date that stands for unknown, such as that of the export, and would "
+        "last too long",
+        0.5,
     ),
     "blank ends": Reason(
         "many of those records have no usable visit_end_date, or drug_exposure_end_date or days_supply, so "
@@ -116,7 +118,7 @@ REASONS: dict[str, Reason] = {
     ),
     "unread records": Reason(
         "many patients have its concepts only in a table, under a code or in a unit that its ATLAS "
-        "definition does not read",
+        "definition does not read, or without the visit_occurrence_id that it needs",
         0.1,
         stops="never",
     ),
@@ -140,6 +142,11 @@ REASONS: dict[str, Reason] = {
     "undated periods": Reason(
         "many observation periods start on a date that stands for unknown, so prior observation is not known",
         0.02,
+    ),
+    "short periods": Reason(
+        "many observation periods end with the patient's last visit, so only those who do not come back are "
+        "lost to follow-up",
+        0.05,
     ),
     "absent periods": Reason("many patients have no observation period", 0.1),
     "shared ids": Reason("many rows of the table person share a person_id, but not a year of birth", 0.02),

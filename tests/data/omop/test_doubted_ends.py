@@ -1,0 +1,52 @@
+"""Stays that the export closed, and periods that end with the last visit, are accounted for."""
+
+import random
+
+import pytest
+
+from tests.data.omop import records as cdm
+from tests.data.omop.stay_worlds import SETS, WARD, atlas_visits, entry_study, visiting, with_visit_kinds
+
+EXPORT = 3000
+
+
+def reasons(tmp_path, event, change):
+    """Those that could move the answer. `change` takes a patient's visits, and gives her period's end."""
+    draw, database = random.Random(0), with_visit_kinds()
+    for person in range(1500):
+        day0 = draw.randrange(2000)
+        visits = [
+            [WARD, day, day + draw.randint(3, 6)] for day in (day0, day0 + 20)[: 1 + (draw.random() < 0.2)]
+        ]
+        end = change(draw, visits)
+        records = (cdm.TARGET, day0 + draw.randint(0, 3)), (cdm.ULCER, day0)
+        visiting(database, person, visits, *records, periods=[(day0 - 900, end)], deaths=[end] * (person < 9))
+    sets = {"admission": SETS["admission"], "by_atlas": atlas_visits(WARD), "ulcer": SETS["ulcer"]}
+    document = entry_study(event, "again", "discharge")
+    document["concepts"] = {event: sets[event], "again": {"next": event}, "target": SETS["target"]}
+    doubts = cdm.compiled(database, tmp_path, document).provenance.doubts
+    return {each.reason for each in doubts if each.could_matter and each.patients > 20}
+
+
+def long_stays(end):
+    def change(draw, visits):
+        if draw.random() < 0.06:
+            visits[0][2] = end or visits[0][1] + draw.randint(100, 400)
+        return EXPORT
+
+    return change
+
+
+@pytest.mark.parametrize("event", ["admission", "by_atlas", "ulcer"])
+def test_long_stays_are_doubted_only_if_they_end_together(tmp_path, event):
+    assert reasons(tmp_path, event, long_stays(EXPORT)) == {"unended records"}
+    assert not reasons(tmp_path, event, long_stays(None))
+
+
+def test_loss_at_discharge_is_doubted_only_if_a_return_prevents_it(tmp_path):
+    assert reasons(tmp_path, "admission", lambda _, visits: visits[-1][2]) == {"short periods"}
+    assert not reasons(
+        tmp_path,
+        "admission",
+        lambda draw, visits: draw.choice([visits[0][2], EXPORT, EXPORT]) if len(visits) == 1 else EXPORT,
+    )
