@@ -15,6 +15,7 @@ from fedeffect.study.parse import parse_study
 from fedeffect.study.writing import as_written
 from tests.data.omop import records as cdm
 from tests.data.omop.stay_worlds import SETS, WARD, crowded, entry_study, visiting, with_visit_kinds
+from tests.worlds.wards import known
 
 
 @pytest.fixture(autouse=True)
@@ -56,7 +57,6 @@ def test_records_after_day_0_change_nothing_at_baseline(tmp_path, event, origin)
         f"{take}_{name}": {"concepts": name, "days": [-15, draw.randint(-2, 0)], "take": take}
         for name in SETS
         for take in ("any", "count", "days")
-        if (name, take) != ("joined", "days")
     }
     names = [*document["lookbacks"], "prior_bleed", "prior_any_bed", "target", "ulcer", "prior_observation"]
     whole = cdm.compiled(database, tmp_path, document)
@@ -192,3 +192,71 @@ def test_a_washout_that_would_do_nothing_is_refused(document, name):
         StudyError, match=rf'`outcome_washout_days`.* concepts = "{name}", days = \[-90, -1\]'
     ):
         parse_study(document)
+
+
+def era(drug):
+    return {"include": [drug], "gap_days": 6, "min_days": 8}
+
+
+def with_refills(seed):
+    draw, database = random.Random(seed), cdm.Database()
+    for person in range(1, 300):
+        drugs = [draw.choice([cdm.TARGET, cdm.COMPARATOR])] * 3 + [cdm.ASPIRIN] * 5
+        days = [0, *(draw.randint(0, 16) for _ in range(2)), *(draw.randint(-20, 12) for _ in range(5))]
+        doses = ((drug, day, day + draw.randint(0, 4)) for drug, day in zip(drugs, days, strict=True))
+        database.patient(person, *doses, (cdm.ULCER, -2), (cdm.ADMISSION, -1, 20), (cdm.BLEED, 900))
+    return database
+
+
+def unchanged_after(tmp_path, document, day, names):
+    """Whether the patients who enter by day 0 keep these columns, without the records after that day."""
+    database, section = with_refills(0), "entry" if "entry" in document else "new_users"
+    found = []
+    for each in (database, as_of(database, dict.fromkeys(range(300), day))):
+        table = cdm.compiled(each, tmp_path, with_dates(document, section))
+        people = (person for person, day0 in day_0s(table, range(1, 300)).items() if day0 <= 0)
+        found.append({person: cdm.values(table, person, *names) for person in people})
+    assert len({*found[0].values()}) > 1
+    return found[0] == found[1]
+
+
+ERAS = {"target": era(cdm.TARGET), "comparator": era(cdm.COMPARATOR), "era": era(cdm.ASPIRIN)}
+JOINED = {"joined": {"include": [cdm.ASPIRIN], "gap_days": 6}}
+
+
+@pytest.mark.parametrize("design", ["new_users", "entry"])
+def test_no_refill_after_the_landmark_completes_an_era(tmp_path, design):
+    rules = {"new_users": {"landmark_days": 7}}
+    if design == "entry":
+        rules = {"entry": {"event": "stay", "treatment": "target", "landmark_days": 8}}
+    lookbacks = {"eras": {"concepts": "later", "days": [-9, 0], "take": "count"}}
+    concepts = ERAS | {"stay": [cdm.ADMISSION], "later": {"of": "era"}}
+    document = cdm.study(concepts=concepts, lookbacks=lookbacks, **rules)
+    assert unchanged_after(tmp_path, document, 7, ["treated", "era", "eras"])
+
+
+def test_no_refill_after_day_0_changes_a_covariate(tmp_path):
+    lookbacks = {
+        "covered": {"concepts": "joined", "days": [-9, -1], "take": "days"},
+        "long": {"concepts": "era", "days": [-30, -8]},
+    }
+    concepts = JOINED | {"era": ERAS["era"]}
+    document = cdm.study(
+        concepts=concepts, lookbacks=lookbacks, covariates=[*lookbacks], new_users={"landmark_days": 9}
+    )
+    assert unchanged_after(tmp_path, document, 0, lookbacks)
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        {"during": "joined"},
+        pytest.param(
+            {"with": {"concepts": "era", "days": [-30, -6]}},
+            marks=known("J10: a neighbour's refill is not dated"),
+        ),
+    ],
+)
+def test_no_refill_after_day_0_decides_what_lies_in_or_near_an_era(tmp_path, rule):
+    concepts = JOINED | {"era": ERAS["era"], "on_drug": {"of": "ulcer", **rule}}
+    assert unchanged_after(tmp_path, cdm.study(concepts=concepts, covariates=["on_drug"]), 0, ["on_drug"])

@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from fedeffect.data.omop import cdm, near
+from fedeffect.data.omop import cdm, near, refills
 from fedeffect.data.omop.courses import find_courses
 from fedeffect.data.omop.ends import HAS_END, LAST_DAYS, check_ends, doubtful_ends
 from fedeffect.data.omop.engine import Engine
@@ -48,6 +48,7 @@ def find_matches(engine: Engine, tables: Tables, design: Design, resolved: Resol
             value FLOAT, unit BIGINT, position UTINYINT
         );
         CREATE TEMP TABLE courses AS FROM matches;
+        {refills.TABLES};
         CREATE TEMP TABLE doubts (
             place SMALLINT, person BIGINT, day INTEGER, last_day BIGINT, reason ENUM ({reasons}),
             is_missed BOOLEAN, example BIGINT
@@ -201,7 +202,9 @@ def refine(engine: Engine, scope: SiteScope, design: Design, names: Collection[s
     for name in design.definitions.ordered:
         if name in names and not design.concepts[name].is_plain:
             find_courses(engine, scope, design, name)
+            refills.find_runs(engine, scope, design, name)
             _refine(engine, scope, design, name)
+            refills.find_completions(engine, scope, design, name)
 
 
 def _refine(engine: Engine, scope: SiteScope, design: Design, name: str) -> None:

@@ -85,11 +85,12 @@ def _study_period(design: Design) -> tuple[int, int]:
 
 
 def _placed(engine: Engine, design: Design, kinds: Kinds | None) -> tuple[Keys, _Found]:
-    """Every record of the two sets that decide the arms is among the `exposures`."""
+    """Every episode of the two sets that decide the arms is among the `exposures`, if it is known in time."""
     engine.run(
         f"""DROP TABLE IF EXISTS starts; CREATE TEMP TABLE exposures AS
-        SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day
-        FROM matches WHERE {in_sets(design, design.arms)}"""
+        SELECT person, {in_sets(design, design.arms[:1])} AS is_first, day, last_day, known
+        FROM matches LEFT JOIN completions USING (place, person, day)
+        WHERE {in_sets(design, design.arms)} AND (known IS NULL OR known <= day + {design.landmark:d})"""
     )
     if design.from_discharge:
         keep_entries_in_stays(engine)
@@ -195,6 +196,7 @@ def _start_at_entry(engine: Engine, design: Design) -> None:
             min(day - day0) AS treated_on
         FROM entries LEFT JOIN (FROM exposures WHERE NOT is_first) given
             ON given.person = entries.person AND day - day0 BETWEEN 0 AND $landmark
+                AND coalesce(known, day0) <= day0 + {design.landmark:d}
         GROUP BY entries.person, day0, is_untreated""",
         landmark=design.last_start,
         reach=0 if gap is None else gap + 1,
@@ -204,7 +206,8 @@ def _start_at_entry(engine: Engine, design: Design) -> None:
 def _followed(engine: Engine, design: Design) -> _Found:
     return engine.arrays(
         f"""WITH censorings AS (
-            SELECT person, day0, min(day) AS censored FROM matches JOIN starts USING (person)
+            SELECT person, day0, min(coalesce(known, day)) AS censored
+            FROM matches LEFT JOIN completions USING (place, person, day) JOIN starts USING (person)
             WHERE {in_sets(design, design.censoring)} AND day > day0 GROUP BY ALL
         ), spans AS (
             SELECT person, day0, {_seen_from("day0")} AS first_day, least(last_day, (

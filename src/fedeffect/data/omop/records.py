@@ -13,19 +13,21 @@ from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import AT_DISCHARGE, ENTRY, PRIOR
 from fedeffect.data.omop.matches import in_sets, value_and_unit
+from fedeffect.data.omop.refills import runs_of
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.criteria.base import merged
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.domains import DOMAINS, Domain
+from fedeffect.study.omop.sections import Lookback
 
 _BATCH_ROWS = 1 << 18
 _TAKES = ("any", "count", "latest", "days")
 _LATEST = "max((day, value))[2]"
 """Of several values on the last day, the largest, so that the order of rows never matters."""
-NAMED = """SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin, is_transfer
-    FROM cohort_matches"""
+NAMED = """SELECT place, row, concept, day - day0 AS day, domain, value, unit, origin, is_transfer,
+    (known - day0)::INT AS known FROM cohort_matches"""
 
 _Struck = tuple[int, Domain | None]
 
@@ -41,9 +43,11 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
     """Every set's flag, every outcome, every lookback, and the latest value of every measurement."""
     names = list(design.concepts)
     engine.run(f"CREATE TEMP TABLE named AS {NAMED}")
+    known_by = [design.known_by(Lookback(concepts=name)) for name in names]
     yield from _entries(
         engine,
-        "SELECT DISTINCT place AS id, 0 AS unit, row, 1 AS value FROM named WHERE day < 0",
+        f"""SELECT DISTINCT place AS id, 0 AS unit, row, 1 AS value FROM named
+        WHERE day < 0 AND (known IS NULL OR known <= {known_by}[place + 1])""",
         lambda place, _: design.flag(names[place]),
     )
     soonest = AT_DISCHARGE if design.from_discharge else 1
@@ -139,6 +143,7 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
             "last_day": [each.days[1] for each in lookbacks],
             "take": [_TAKES.index(each.take) for each in lookbacks],
             "is_measure": [name in (design.measures or ()) for name in design.lookbacks],
+            "known_by": [design.known_by(each) for each in lookbacks],
         },
     )
     engine.run("CREATE TEMP TABLE factors (id BIGINT, unit BIGINT, factor DOUBLE)")
@@ -155,7 +160,7 @@ def _lookbacks(engine: Engine, design: Design) -> Iterator[Entries]:
                 try_cast(value * coalesce(factor, 1) AS FLOAT) AS value
             FROM named JOIN lookbacks USING (place) LEFT JOIN factors USING (id, unit)
             WHERE day BETWEEN first_day AND last_day AND (take < 2 OR (take = 2 AND factor IS NOT NULL))
-                AND NOT (is_transfer AND is_measure = 1)
+                AND if(is_measure = 1, NOT is_transfer, known IS NULL OR known <= known_by)
         ) WHERE take < 2 OR value IS NOT NULL GROUP BY id, take, row""",
         lambda at, _: names[at],
     )
@@ -186,10 +191,14 @@ def _covered_days(engine: Engine, design: Design) -> Iterator[Entries]:
     names = list(design.lookbacks)
     for at, lookback in enumerate(design.lookbacks.values()):
         if lookback.take == "days":
-            first, last = lookback.days
+            (first, last), rows, reached = lookback.days, "cohort", "NULL"
+            if names[at] not in (design.measures or ()) and (runs := runs_of(design, lookback.concepts)):
+                rows = f"""(SELECT cohort.*, last_day - day0 AS reached FROM cohort ASOF JOIN {runs} runs
+                    ON runs.person = cohort.person AND day0 + {design.known_by(lookback):d} >= first_day)"""
+                reached = "reached"
             spans = f"""SELECT row AS person, greatest(day - day0, {first:d}) AS first_day,
-                    least(matches.last_day - day0, {last:d}, at_risk) AS last_day
-                FROM matches JOIN cohort USING (person) WHERE {in_sets(design, [lookback.concepts])}"""
+                    least(matches.last_day - day0, {last:d}, at_risk, {reached}) AS last_day
+                FROM matches JOIN {rows} USING (person) WHERE {in_sets(design, [lookback.concepts])}"""
             yield from _entries(
                 engine,
                 f"""SELECT {at} AS id, 0 AS unit, person AS row, sum(last_day - first_day + 1)::INT AS value

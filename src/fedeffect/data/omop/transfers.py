@@ -35,7 +35,10 @@ def follow_matches(engine: Engine, design: Design, resolved: Resolved, kinds: Ki
     engine.run(
         f"""CREATE TEMP VIEW cohort_matches AS
         SELECT *, coalesce(since <= day0 AND day0 < day, false) AS is_transfer
-        FROM (FROM matches LEFT JOIN transfers USING (place, person, day, concept)) JOIN {rows} USING (person)
+        FROM (
+            FROM matches LEFT JOIN transfers USING (place, person, day, concept)
+                LEFT JOIN completions USING (place, person, day)
+        ) JOIN {rows} USING (person)
         WHERE day <= day0 + at_risk AND ({is_next})"""
     )
 

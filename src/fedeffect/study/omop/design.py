@@ -145,6 +145,10 @@ class Design(Struct, frozen=True, dict=True):
         """The last day on which an entry's treatment can start, and still be known by the landmark."""
         return self.grace or self.landmark - self.definitions.days_ahead(self.arms[1])
 
+    def known_by(self, lookback: Lookback) -> int:
+        """The last day that it may read. One that reads nothing after day 0 can describe patients."""
+        return self.landmark if lookback.days[1] + self.definitions.days_ahead(lookback.concepts) > 0 else 0
+
     @property
     def censoring(self) -> tuple[str, ...]:
         return self.index.censor_at or ()
