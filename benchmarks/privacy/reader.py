@@ -57,7 +57,8 @@ Sums = dict[str, Floats]
 
 def _read(score: PooledScore, summary: Message, total: Total) -> Sums:
     """Every sum that she is in, centred alike in all studies."""
-    traits = traits_layout(int(summary.arrays["rows"][0])).read(summary.arrays["traits"], (), 0, 0)
+    layout = traits_layout(int(summary.arrays["rows"][0]), len(score.compared))
+    traits = layout.read(summary.arrays["traits"], (), 0, 0)
     totals = {"": total, "traits ": traits}
     if own := score.own_plan(summary):
         totals["own "] = sealed.score_layout(own).read(summary.arrays["own"], (), 0, 0)

@@ -83,3 +83,28 @@ def test_equal_weights_count_copies_once():
         for each in (sites, sites | {f"{name}_again": rows for name, rows in sites.items()})
     )
     assert np.isclose(twice.high - twice.low, once.high - once.low, rtol=0.15)
+
+
+def over_time(estimate):
+    """Each figure that the course of events decides, with its value if the treatment does nothing."""
+    survival, ratios = estimate.survival, estimate.estimands
+    yield from ((each, 0.0) for each in (survival.restricted_mean, survival.time_lost))
+    yield from ((point.difference, 0.0) for point in survival.curve)
+    yield from ((each, 1.0) for each in (ratios.hazard_ratio, ratios.rate_ratio))
+
+
+@pytest.mark.parametrize("days", [(160, 30), (50, 10)], ids=["most by the horizon", "all by the horizon"])
+def test_a_subgroup_that_confounds_the_early_risks_is_allowed_for(days):
+    sites = hospitals(by_frailty, 6000, 6000, days=days)
+    estimate = run(sites, **TIMED, follow_up=BY_A_YEAR, subgroups={"frail": "frail = 1"}).estimate
+    assert estimate.survival.curve[0].difference.estimate > 0.15
+    assert max(errors_off(*each) for each in over_time(estimate)) < 2.5
+    assert max(errors_off(site.hazard_ratio, 1.0) for site in estimate.sites) < 2.5
+
+
+def test_a_lacking_covariate_that_confounds_only_the_early_risks_is_allowed_for():
+    sites = hospitals(by_frailty, 6000, 6000, 6000, days=(40, 8))
+    del sites["site_0"]["frail"]
+    estimate = run(sites, **TIMED | {"covariates": ["severity", "frail"]}, follow_up=BY_A_YEAR).estimate
+    assert estimate.survival.curve[0].difference.estimate > 0.03
+    assert max(errors_off(*each) for each in over_time(estimate)) < 2.5

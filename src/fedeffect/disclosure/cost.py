@@ -23,7 +23,7 @@ from fedeffect.messages.learner.sparse.further import further_targets, noise_mul
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score import history_balance, sealed
 from fedeffect.messages.score.plan import Measure, OutcomePlan, PopulationPlan, ScorePlan
-from fedeffect.messages.score.traits import MEMBERSHIP_COST, cost_of_traits
+from fedeffect.messages.score.traits import MEMBERSHIP_COST, cost_of_compared, cost_of_traits
 from fedeffect.messages.summaries import unsealed_layout
 from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
@@ -107,6 +107,7 @@ def cost_of(request: PooledScore, summary: Message, layout: Layout) -> Cost:
     step = _outcome_step(request.question, request.plan)
     cost = PLANNING + _Reading(request.plan, layout, step).cost()
     cost += _of_traits(int(summary.arrays["rows"][0]))
+    cost += _of_compared(int(summary.arrays["rows"][0]), len(request.compared))
     if own := request.own_plan(summary):
         cost += _Reading(own, sealed.score_layout(own), step).cost()
     return _with_displaced(request.question, cost) + _of_further_models(request.question)
@@ -160,6 +161,7 @@ def expected_cost(question: Question) -> Cost:
     kinds = (question.outcome_type, *others[:1], *others[1:][-1:])
     families = len(subgroup_families(question))
     cost = _of_small_study(kinds, len(question.subgroups), families, bool(question.modifiers))
+    cost += _of_compared(100, (len(kinds) - 1) * question.intake.is_mapped)
     return _with_displaced(question, cost) + _of_further_models(question)
 
 
@@ -188,6 +190,11 @@ def _of_small_study(
 
 def _of_traits(rows: int) -> Cost:
     return Cost(outcome=cost_of_traits(rows), member=MEMBERSHIP_COST, whole=MEMBERSHIP_COST)
+
+
+def _of_compared(rows: int, compared: int) -> Cost:
+    outcome, member = cost_of_compared(rows, compared)
+    return Cost(other_outcome=outcome, member=member, whole=member)
 
 
 def _outcome_step(question: Question, plan: ScorePlan) -> float:

@@ -47,7 +47,7 @@ def with_noise(request: PooledScore, site: str, exact: Message, limits: Limits) 
     arrays = {**exact.arrays, "own_protection": floats(astuple(protection))}
     arrays["more_noise"] = np.array(limits.more_noise, np.uint8)
     context = site.encode() + encoded(request.message)
-    traits = traits_layout(int(exact.arrays["rows"][0]))
+    traits = traits_layout(int(exact.arrays["rows"][0]), len(request.compared))
     arrays["traits"] = protected(traits, exact.arrays["traits"], limits, context)
     if plan := request.own_plan(exact):
         arrays["own"] = protected(

@@ -29,7 +29,7 @@ from fedeffect.messages.score.history_balance import balance_part
 from fedeffect.messages.score.pilot import pilot_layout
 from fedeffect.messages.score.plan import ScorePlan
 from fedeffect.messages.score.sealed import score_layout, with_peaks
-from fedeffect.messages.score.traits import traits_layout
+from fedeffect.messages.score.traits import compared_outcomes, traits_layout
 from fedeffect.messages.sealed import check_protection, protection_in
 from fedeffect.messages.sums import LARGEST, Layout, Total
 from fedeffect.study.model import Question
@@ -79,6 +79,10 @@ class PooledScore:
         if self.sparse is None:
             return effects
         return replace(effects, parts=(*effects.parts, balance_part(self.sparse, self.plan)))
+
+    @cached_property
+    def compared(self) -> list[int]:
+        return compared_outcomes(self.question, self.plan)
 
     def own_plan(self, summary: Message) -> ScorePlan | None:
         """That of a site's own sums, unless it has too few patients in an arm to send any."""
@@ -162,7 +166,7 @@ def score_shapes(request: Message) -> layout.Shapes:
         "rows": ("int64", (1,)),
         "arms": ("int64", (2,)),
         "own": ("int64", (score_layout(asked.plan_for_site((1.0, 1.0))).size,)),
-        "traits": ("int64", (traits_layout(1).size,)),
+        "traits": ("int64", (traits_layout(1, len(asked.compared)).size,)),
         "own_protection": ("float64", (3,)),
         "more_noise": ("uint8", (2,)),  # as in the site's `Limits`
         "filled": ("uint8", (len(question.covariates),)),  # as `gaps.halvings` gives it

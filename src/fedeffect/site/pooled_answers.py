@@ -322,7 +322,7 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
     if own_plan:
         arrays["own"] = vectors[1]
     arrays["traits"] = traits_vector(
-        SharedModels.of(request), asked.encoding, cohort, int(arrays["rows"][0]), has_both_arms=bool(own_plan)
+        request, asked, cohort, int(arrays["rows"][0]), has_both_arms=bool(own_plan)
     )
     sums = vectors[0]
     if asked.sparse and cohort.source:

@@ -39,12 +39,20 @@ def coding_check(network: Network, sites: Iterable[str]) -> Diagnostic:
 def miscoded_outcomes(network: Network) -> Iterator[str]:
     """A warning for each secondary outcome that leaves sites out for their coding of it."""
     question = network.request.question
-    for place, other in enumerate(other_outcomes(question), len(question.subgroups)):
-        if sites := [*compress(network.sites, network.lacks[:, place] == MISCODED)]:
-            columns = sources(columns_of(other), formulas(question)) & only_for_other_outcomes(question)
+    miscodings = network.agreement.miscodings
+    for number, other in enumerate(other_outcomes(question), 1):
+        by_itself = compress(
+            network.sites, network.lacks[:, len(question.subgroups) + number - 1] == MISCODED
+        )
+        if sites := sorted({*by_itself, *miscodings.suspects.get(number, ())}):
+            columns = sources(columns_of(other), formulas(question))
+            columns = columns & only_for_other_outcomes(question) or columns
             lines = [site_line(column, site) for site in sites for column in sorted(columns)]
+            where = some_of(map(repr, sites), _MOST_NAMED)
+            finding = f"leaves out {where}, where it seems to be coded unlike the other sites'"
+            if number in miscodings.withheld:
+                finding = f"has no estimate, since it seems to be coded unlike the other sites' at {where}"
             yield (
-                f"The outcome {other.text!r} leaves out {some_of(map(repr, sites), _MOST_NAMED)}, where it "
-                "seems to be coded unlike the other sites'. Check the extract and mapping. If the patients "
+                f"The outcome {other.text!r} {finding}. Check the extract and mapping. If the patients "
                 f"truly differ, {add(*lines[:_MOST_NAMED])}."
             )

@@ -21,7 +21,7 @@ from fedeffect.combining.totals.diagnostics import FALSE_ALARM, verdict
 from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.outcomes import omitted, other_measures
-from fedeffect.combining.totals.stating import Contrast
+from fedeffect.combining.totals.stating import Contrast, exponentiated
 from fedeffect.exact.maths import Floats, exp, floats, total
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure
@@ -117,7 +117,9 @@ class Controls:
     def _plain_effect(self, name: str, quantile: float) -> str | None:
         """In words, if it is sure and material."""
         if self._competes(name):
-            ratio = outcomes.hazard_ratio_in(self.network.readings[0], self.measures[name], quantile)
+            ratio = exponentiated(
+                self.network.readings[0].log_ratio(Course.hazard_ratio, self.measures[name], quantile)
+            )
             if ratio is None or ratio.low <= 1 <= ratio.high or abs(ratio.estimate - 1) <= MOST_CONTROL_RATIO:
                 return None
             return f"hazard ratio {ratio.estimate:.2f}"
@@ -141,9 +143,7 @@ class Controls:
     def calibrated_hazard_ratio(self, measure: Measure) -> Interval | None:
         if (errors := self._errors_of_hazards) is None:
             return None
-        return self.network.state(
-            lambda reading: errors.removed_from(reading.log_ratio(Course.hazard_ratio, measure))
-        )
+        return self.network.of_ratio(Course.hazard_ratio, measure, show=errors.removed_from)
 
     def with_calibrated(self, name: str, outcome: SecondaryOutcome) -> SecondaryOutcome:
         measure = other_measures(self.network)[name]

@@ -17,6 +17,7 @@ from fedeffect.combining.estimate.intervals import UPPER_95, spanning, within
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.carrying import Comparison, Omitting, Scale
 from fedeffect.combining.totals.figures import Pooled, once_for_measure
+from fedeffect.combining.totals.hazards import RatioOf
 from fedeffect.combining.totals.judging.agreement import Agreement
 from fedeffect.combining.totals.judging.faults import is_impossible, swamping_noise
 from fedeffect.combining.totals.judging.findings import Standing
@@ -49,8 +50,9 @@ class Network:
     @classmethod
     def of(cls, request: PooledScore, summaries: Mapping[str, Message], totals: Sequence[Total]) -> "Network":
         _require_covariates(request, summaries)
-        opened = [each for each in totals if each.sums]
-        network = cls._checked(request, summaries, judge(request, summaries), opened)
+        agreement = judge(request, summaries)
+        opened = [agreement.miscodings.sound_parts(each) for each in totals if each.sums]
+        network = cls._checked(request, summaries, agreement, opened)
         if network.lacking and (biased := network.lacking.findings(request.question)):
             return cls._checked(request, summaries, network.agreement.given(biased), opened)
         return network
@@ -196,6 +198,32 @@ class Network:
             return replace(found.corrected(0.0, further), correction=weighed.correction)
 
         return corrected
+
+    def heeding_gaps(self, figure: Comparison) -> Comparison:
+        """For a figure of the headline's curves, which has its share of the headline's allowances."""
+        if self.lacking is None:
+            return figure
+        least = self.lacking.shown_in(figure, self.plan.headline)
+
+        def allowing(reading: Reading) -> Contrast | None:
+            found = figure(reading)
+            return found and found.corrected(0.0, np.maximum(least - found.allowances, 0.0))
+
+        return allowing
+
+    def of_ratio(
+        self,
+        ratio: RatioOf,
+        measure: Measure,
+        quantile: float = UPPER_95,
+        show: Callable[[Figure], Interval | None] = Figure.exponentiated,
+    ) -> Interval | None:
+        """Of hazards or of rates."""
+        least = np.zeros(2)
+        if self.lacking:
+            least = self.lacking.shown_in(lambda reading: reading.plain_ratio(ratio, measure), measure)
+        found = (reading.log_ratio(ratio, measure, quantile) for reading in self.readings)
+        return _spanned(show(each.allowing(least)) for each in found if each)
 
     def difference(self, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
         return self.of_measure(measure, lambda contrast: contrast.difference(quantile))

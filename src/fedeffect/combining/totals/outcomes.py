@@ -18,10 +18,9 @@ from fedeffect.combining.estimate.types import (
 from fedeffect.combining.totals import stating
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.counts import shown_events
-from fedeffect.combining.totals.hazards import Course, RatioOf
+from fedeffect.combining.totals.hazards import Course
 from fedeffect.combining.totals.network import Network
 from fedeffect.combining.totals.ratios import CONTROL, TREATED
-from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.untimed import mistimed
 from fedeffect.exact.maths import total
 from fedeffect.messages.score.plan import Measure
@@ -68,22 +67,12 @@ def risk_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -
     return network.of_measure(measure, lambda contrast: contrast.risk_ratio(quantile))
 
 
-def _ratio_in(
-    ratio: RatioOf, reading: Reading, measure: Measure, quantile: float = UPPER_95
-) -> Interval | None:
-    return stating.exponentiated(reading.log_ratio(ratio, measure, quantile))
-
-
-hazard_ratio_in = partial(_ratio_in, Course.hazard_ratio)
-rate_ratio_in = partial(_ratio_in, Course.rate_ratio)
-
-
 def rate_ratio(network: Network, measure: Measure) -> Interval | None:
-    return network.state(partial(rate_ratio_in, measure=measure))
+    return network.of_ratio(Course.rate_ratio, measure)
 
 
 def hazard_ratio(network: Network, measure: Measure, quantile: float = UPPER_95) -> Interval | None:
-    return network.state(partial(hazard_ratio_in, measure=measure, quantile=quantile))
+    return network.of_ratio(Course.hazard_ratio, measure, quantile)
 
 
 def estimands(network: Network, headline: Interval, equal_hospitals: Interval | None) -> Estimands:

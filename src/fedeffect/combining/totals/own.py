@@ -26,7 +26,7 @@ def own_sums(request: PooledScore, site: str, summary: Message) -> OwnSums:
     """They are kept for as long as the summary is."""
     known = _known.setdefault(summary, {})
     if (key := (request.message, site)) not in known:
-        encoded, traits = summary.encode(), read_traits(site, summary)
+        encoded, traits = summary.encode(), read_traits(site, summary, len(request.compared))
         known[key] = OwnSums(sha256(encoded), len(encoded), traits, _reading(request, site, summary))
     return known[key]
 

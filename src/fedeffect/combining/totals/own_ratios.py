@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fedeffect.combining.estimate.figure import by_chance, independent_sum
+from fedeffect.combining.estimate.figure import by_chance, independent_sum, one_sided
 from fedeffect.combining.estimate.types import Interval
 from fedeffect.combining.totals.figures import UNSHARED
 from fedeffect.combining.totals.hazards import Course, RatioOf
@@ -31,7 +31,7 @@ def own_ratio(network: Network, own: Reading, ratio: RatioOf) -> Interval | None
         imbalance, doubt = _imbalance(course, contrast.arms, network.face_value.arms.imbalance)
         move = replace(by_chance(0.0, doubt, figure.critical), centres=np.full(2, -imbalance))
         figure = independent_sum([figure, move.times(contrast.slope(found))])
-    return figure.exponentiated()
+    return figure.allowing(one_sided(network.everyone.ratio_by_subgroups(ratio))).exponentiated()
 
 
 def _imbalance(course: Course, adjusted: TwoArms, usual: float) -> tuple[float, float]:

@@ -7,12 +7,12 @@ from functools import cache
 
 import numpy as np
 
-from fedeffect.combining.estimate.figure import Figure
+from fedeffect.combining.estimate.figure import Figure, one_sided
 from fedeffect.combining.estimate.intervals import UPPER_95
 from fedeffect.combining.totals.batches import added
 from fedeffect.combining.totals.cut_outcomes import Cut
 from fedeffect.combining.totals.figures import UNSHARED, Pooled
-from fedeffect.combining.totals.hazards import Course, RatioOf
+from fedeffect.combining.totals.hazards import Course, LogRatio, RatioOf
 from fedeffect.combining.totals.positivity import EMPTY, MOST_WITHOUT_CHOICE, emptiness
 from fedeffect.combining.totals.ratios import TwoArms
 from fedeffect.combining.totals.stating import AS_IT_IS, Contrast
@@ -88,11 +88,20 @@ class Reading:
             below, above = below + max(-move, 0.0), above + max(move, 0.0)
         return Contrast(arms, (below, above), scaling, measure.is_risk)
 
-    def log_ratio(self, ratio: RatioOf, measure: Measure, quantile: float = UPPER_95) -> Figure | None:
-        """Of hazards or of rates."""
+    def plain_ratio(self, ratio: RatioOf, measure: Measure) -> LogRatio | None:
         course = self.course(measure)
-        contrast = self.while_followed(measure) if course else None
-        return contrast.log_ratio(ratio(course), quantile) if course and contrast else None
+        return ratio(course) if course else None
+
+    def log_ratio(self, ratio: RatioOf, measure: Measure, quantile: float = UPPER_95) -> Figure | None:
+        """Of hazards or of rates, with its allowances."""
+        found = self.plain_ratio(ratio, measure)
+        contrast = self.while_followed(measure) if found else None
+        if not (contrast and found and (figure := contrast.log_ratio(found, quantile))):
+            return None
+        if not measure.is_headline:
+            return figure
+        further = self.beyond_headline(self.ratio_by_subgroups(ratio), contrast.slope(found))
+        return replace(figure, allowances=figure.allowances + further)
 
     def by_cutting(self, measure: Measure) -> Floats:
         """The allowances, below and above, for the values that the outcome's bounds cut."""
@@ -119,15 +128,40 @@ class Reading:
 
         The data cannot tell whether their columns confound it, or follow from the treatment.
         """
-        headline = self.totals.plan.headline
-        if not headline.plan.model_sets:
+        return self.moved_by_subgroups(lambda reading: reading.totals.means(reading.totals.plan.headline))
+
+    def moved_by_subgroups(self, arms_in: Callable[["Reading"], TwoArms | None]) -> float:
+        """The same, for any difference in the whole cohort. A bias may be large early, and gone by the
+        horizon."""
+        if not self.totals.plan.model_sets:
             return 0.0
-        plain, given = self.totals.means(headline), self.given_subgroups(0).totals.means(headline)
+        plain, given = arms_in(self), arms_in(self.given_subgroups(0))
         if plain is None or given is None:
             return 0.0
         control, treated = (given.values - plain.values).tolist()
-        noise = math.sqrt(total(plain.noise + given.noise))
-        return (treated - control) * (abs(treated - control) > _by_chance(plain, given) + _SURE * noise)
+        chance = _by_chance(plain.standard_error(), given.standard_error())
+        return _if_clear(treated - control, chance, float(total(plain.noise + given.noise)))
+
+    def ratio_by_subgroups(self, ratio: RatioOf) -> float:
+        """The same, for the log of the headline's hazard ratio or rate ratio."""
+        if not self.totals.plan.model_sets:
+            return 0.0
+        found, noise = [], 0.0
+        for reading in self, self.given_subgroups(0):
+            course = reading.course(self.totals.plan.headline)
+            if course is None or (its := ratio(course)) is None:
+                return 0.0
+            found.append(its)
+            share = total(course.rates.noise) / total(np.diag(course.rates.covariance))
+            noise += float(share * np.square(its.standard_error))
+        plain, given = found
+        chance = _by_chance(plain.standard_error, given.standard_error)
+        return _if_clear(given.estimate - plain.estimate, chance, noise)
+
+    def beyond_headline(self, by_subgroups: float, share: float) -> Floats:
+        """The further allowances of a figure that the subgroups move so, and that has this share of the
+        headline's."""
+        return np.maximum(one_sided(by_subgroups) - share * one_sided(self.by_subgroups), 0.0)
 
     def by_other_subgroups(self, measure: Measure) -> float:
         """The same for any measure. Where a subgroup's own move could be chance, it takes the cohort's."""
@@ -139,7 +173,8 @@ class Reading:
         if not (plain and given):
             return 0.0
         move, noise = (np.append(part.values, np.sqrt(part.variances)) / arms.denominators[0]).tolist()
-        chance = _by_chance(plain, given) * arms.standard_error() / plain.standard_error()
+        chance = _by_chance(plain.standard_error(), given.standard_error())
+        chance *= arms.standard_error() / plain.standard_error()
         return float(move) if abs(move) > chance + _SURE * noise else otherwise
 
     def cut(self, outcome: int) -> Cut | None:
@@ -359,12 +394,16 @@ class Reading:
         return replace(self, model_bias=network.bias + network.by_subgroups)
 
 
-def _by_chance(plain: TwoArms, given: TwoArms) -> float:
-    """How far apart two sound estimates from the same rows may be.
+def _if_clear(move: float, by_chance: float, noise: float) -> float:
+    return move * (abs(move) > by_chance + _SURE * math.sqrt(noise))
+
+
+def _by_chance(plain: float, given: float) -> float:
+    """How far apart two sound estimates from the same rows may be, given their standard errors.
 
     Their gap has about the gap in their variances (Hausman), though that is too rough to trust near 0.
     """
-    first, second = np.square([plain.standard_error(), given.standard_error()]).tolist()
+    first, second = np.square([plain, given]).tolist()
     return math.sqrt(max(first + second, 9 * abs(first - second)))
 
 

@@ -1,6 +1,7 @@
 """The main outcome over time: its curves, the time that it takes away, and its crude rates."""
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
@@ -9,7 +10,6 @@ from msgspec.structs import astuple
 
 from fedeffect.combining.estimate.intervals import multiplied
 from fedeffect.combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
-from fedeffect.combining.totals.carrying import Comparison
 from fedeffect.combining.totals.counts import least_shown
 from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
@@ -32,7 +32,7 @@ def survival(network: Network, headline: Interval) -> Survival | None:
 
     state = network.of_figure
     edges = network.plan.headline.edges
-    earlier: list[Comparison] = [partial(_risks, by=edges.index(share)) for share in CURVE_EDGES[:-1]]
+    earlier = [network.heeding_gaps(partial(_risks, by=edges.index(share))) for share in CURVE_EDGES[:-1]]
 
     def risks(arm: int) -> list[Interval | None]:
         return _rising([state(figure, partial(Contrast.arm, arm=arm)) for figure in [*earlier, _headline]])
@@ -42,8 +42,8 @@ def survival(network: Network, headline: Interval) -> Survival | None:
     curve = map(SurvivalPoint, times, risks(TREATED), risks(CONTROL), differences, _at_risk(network.everyone))
     # A lacking covariate may confound the competing event alone.
     gone_by = network.weighing_gaps(partial(_time_lost, to_either=_has_deaths(network)))
-    gone = state(gone_by, Contrast.difference)
-    lost = state(partial(_time_lost, to_either=False), Contrast.difference)
+    gone = state(network.heeding_gaps(gone_by), Contrast.difference)
+    lost = state(network.heeding_gaps(partial(_time_lost, to_either=False)), Contrast.difference)
     return Survival(gone and multiplied(gone, -period), tuple(curve), lost and multiplied(lost, period))
 
 
@@ -89,19 +89,35 @@ def _risks(reading: Reading, by: int) -> Contrast | None:
     headline = reading.while_followed(reading.totals.plan.headline)
     if course is None or headline is None or (reading.stops_short and by > course.followed_to()):
         return None
-    return _with_allowances(reading, headline, reading.curve[by], _missed(reading, course)[:, by])
+
+    def arms_in(its: Reading) -> TwoArms | None:
+        return its.curve[by] if its.headline and its.course(its.totals.plan.headline) else None
+
+    return _with_allowances(reading, headline, arms_in, _missed(reading, course)[:, by])
 
 
 def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
     course = reading.course(reading.totals.plan.headline)
-    timing = reading.totals.part("timing 0.0")
-    if course is None or timing is None or reading.headline is None or reading.stops_short:
+    if course is None or reading.headline is None or reading.stops_short:
         return None
-    by_edge = _missed(reading, course)
-    by_horizon = replace(reading.headline.arms, values=reading.headline.arms.values - by_edge[:, -1])
+    arms_in = partial(_lost_in_each_arm, to_either=to_either)
+    return _with_allowances(reading, reading.headline, arms_in, _missed_time(reading, course))
+
+
+def _lost_in_each_arm(reading: Reading, *, to_either: bool) -> TwoArms | None:
+    course = reading.course(reading.totals.plan.headline)
+    timing = reading.totals.part("timing 0.0")
+    if course is None or timing is None or reading.headline is None:
+        return None
+    risks = reading.headline.arms
+    by_horizon = replace(risks, values=risks.values - _missed(reading, course)[:, -1])
     arms = course.time_lost(reading.totals.of_endings(timing), by_horizon, to_either=to_either)
-    missed = total((by_edge[:, :-1] + by_edge[:, 1:]) / 2 * np.diff(course.edges))
-    return _with_allowances(reading, reading.headline, replace(arms, values=arms.values + missed), missed)
+    return replace(arms, values=arms.values + _missed_time(reading, course))
+
+
+def _missed_time(reading: Reading, course: Course) -> Floats:
+    by_edge = _missed(reading, course)
+    return total((by_edge[:, :-1] + by_edge[:, 1:]) / 2 * np.diff(course.edges))
 
 
 def _missed(reading: Reading, course: Course) -> Floats:
@@ -110,11 +126,17 @@ def _missed(reading: Reading, course: Course) -> Floats:
     return in_all[:, None] * course.accrued_unseen()
 
 
-def _with_allowances(reading: Reading, headline: Contrast, arms: TwoArms, missed: Floats) -> Contrast:
-    """A figure of the weighted curves has the part of the headline's bias that has accrued by then."""
+def _with_allowances(
+    reading: Reading, headline: Contrast, arms_in: Callable[[Reading], TwoArms | None], missed: Floats
+) -> Contrast | None:
+    """A figure of the weighted curves has the part of the headline's bias that has accrued by then, or more
+    where that can be measured."""
+    if (arms := arms_in(reading)) is None:
+        return None
     accrued = min(float(np.max(arms.values / np.maximum(headline.arms.values, 1e-12))), 1.0)
     either_way = reading.trimmed * abs(float(arms.values[1] - arms.values[0])) + float(np.abs(missed).max())
-    below, above = (each * accrued + either_way for each in headline.allowances)
+    further = reading.beyond_headline(reading.moved_by_subgroups(arms_in), accrued)
+    below, above = (accrued * floats(headline.allowances) + either_way + further).tolist()
     return Contrast(arms, (below, above), correction=headline.correction * accrued)
 
 

@@ -60,6 +60,9 @@ def warnings(
         explained[part] = where
         at_sites = "has no effect" if len(where) == len(network.sites) else f"leaves out {names_of(where)}"
         yield f"{part} {at_sites}: {reason}."
+    for part, measure in measures_by_part(network).items():
+        if measure.outcome in network.agreement.miscodings.withheld:
+            explained[part] = tuple(network.sites)
     yield from _partial(network, [each for each in omissions if each.sites != explained.get(each.part)])
 
 

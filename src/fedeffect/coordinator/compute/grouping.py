@@ -19,6 +19,9 @@ def groups_of(request: Message, summaries: Mapping[str, Message]) -> Mapping[str
         # Contrasts and profiles leave out a site that lacks a trait. One with no effect of its own hardly
         # matters.
         lacking = agreement.missing.shapeless.intersection(agreement.names)
-        return {site: (group, site in lacking) for site, group in agreement.verdicts.groups.items()}
+        return {
+            site: (group, site in lacking, *agreement.miscodings.apart(site))
+            for site, group in agreement.verdicts.groups.items()
+        }
     places = {site: place for place, group in enumerate(header.groups) for site in group}
     return {site: places.get(site, len(header.groups) - 1) for site in summaries}

@@ -1,27 +1,37 @@
 """The exact sums of a site's traits, which `messages/score/traits.py` describes."""
 
+import math
+from collections.abc import Iterator
+
 import numpy as np
 
-from fedeffect.cohort.model_rows import Cohort, ModelRows
+from fedeffect.cohort.model_rows import ModelRows
+from fedeffect.cohort.rows import Cohort
 from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.message import Message
 from fedeffect.exact.random import mix
 from fedeffect.learner.search.fit_sample import codes_of
 from fedeffect.learner.site.own_effects import mean_of
 from fedeffect.messages.cohort.encoding import Encoding, Number
+from fedeffect.messages.learner.further import SIGN
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
+from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score.traits import BUCKETS, COLUMNS, MOST_ROWS, PREDICTORS, traits_layout
 from fedeffect.messages.sums import Vector
+from fedeffect.scoring.further.predictors import SharedPredictors
+from fedeffect.study.conditions import Mask
 
 _FURTHEST = 2.5  # standard deviations, along a direction
 _HASHED_COVARIATES = 16
 
 
 def traits_vector(
-    models: SharedModels, encoding: Encoding, cohort: Cohort, stated_rows: int, *, has_both_arms: bool
+    request: Message, asked: PooledScore, cohort: Cohort, stated_rows: int, *, has_both_arms: bool
 ) -> Vector:
     """From the first row of each leading patient. Where an arm is too small, they say nothing of the arms."""
+    models = SharedModels.of(request)
     rows = cohort.read(0, min(cohort.rows, MOST_ROWS))
     predictors, directions = _directions(models, rows)
     directions = directions[:, rows.first]
@@ -29,12 +39,8 @@ def traits_vector(
     known = rows.known[OUTCOME, rows.first]
     outcomes = rows.labels[OUTCOME, rows.first]
     if models.linear[OUTCOME]:
-        outcomes = np.clip(outcomes / 2, -1.0, 1.0)
-
-    within_arms = np.zeros_like(outcomes)
-    for arm in (known & treated, known & ~treated):
-        within_arms[arm] = _centred(outcomes[arm])
-    labels = np.array([_centred(floats(treated)), within_arms])
+        outcomes = _as_label(outcomes)
+    labels = np.array([_centred(floats(treated)), _within_arms(outcomes, known, treated)])
     centred = _centred(directions)
     sums = {
         "patients": floats(len(known)),
@@ -44,9 +50,58 @@ def traits_vector(
         "products": total(labels[:, None] * centred),
         "outcomes": total(outcomes[known]),
         "expected outcomes": total(_expected(models, predictors[OUTCOME, rows.first])),
-        "fingerprint": _fingerprint(encoding, rows),
+        "fingerprint": _fingerprint(asked.encoding, rows),
     }
-    return traits_layout(stated_rows).pack([np.count_nonzero(known)], sums)
+    counts = [np.count_nonzero(known)]
+    for at, (known, outcomes, own) in enumerate(_compared(request, asked, cohort, rows)):
+        along = centred.copy()
+        if own is not None:
+            along[OUTCOME] = _centred(own)
+        label = _within_arms(outcomes, known, treated)
+        squares = total(np.square([along[OUTCOME], label]))
+        sums[f"further {at}"] = floats([*total(label * along), *squares, total(outcomes[known])])
+        counts.append(np.count_nonzero(known))
+    return traits_layout(stated_rows, len(asked.compared)).pack(counts, sums)
+
+
+def _compared(
+    request: Message, asked: PooledScore, cohort: Cohort, rows: ModelRows
+) -> Iterator[tuple[Mask, Floats, Floats | None]]:
+    """For each compared outcome: who has it, its labels, and the direction of its shared predictor if any."""
+    if not asked.compared:
+        return
+    block, shared = cohort.block(0, len(rows.first), ()), SharedPredictors.of(request)
+    predictors = shared.on(rows)
+    for number in asked.compared:
+        listed, values = block.others[number - 1], np.zeros(len(rows.first))
+        values[listed.rows] = listed.values
+        if asked.plan.outcomes[number].kind == "continuous":
+            values = _as_label(values)
+        own = None
+        if spread := _spread(shared, number - 1):
+            midway = total(predictors.by_arm("outcome", number - 1), 0) / 2
+            own = np.clip(midway / spread, -_FURTHEST, _FURTHEST)[rows.first]
+        yield listed.is_present(len(values))[rows.first], values[rows.first], own
+
+
+def _spread(shared: SharedPredictors, place: int) -> float:
+    """About that of a further outcome's predictor. It is public, so no patient can scale the others'."""
+    regression = shared.regressions.get((place, "outcome"))
+    if regression is None or shared.factors is None or not regression.columns:
+        return 0.0
+    squares = np.square(regression.coefficients) * shared.factors.mean_squares(regression.columns)
+    return math.sqrt(total(squares * [SIGN not in column for column in regression.columns]))
+
+
+def _as_label(standardised: Floats) -> Floats:
+    return np.clip(standardised / 2, -1.0, 1.0)
+
+
+def _within_arms(labels: Floats, known: Mask, treated: Mask) -> Floats:
+    found = np.zeros_like(labels)
+    for arm in (known & treated, known & ~treated):
+        found[arm] = _centred(labels[arm])
+    return found
 
 
 def _centred(values: Floats) -> Floats:

@@ -16,6 +16,7 @@ from fedeffect.combining.totals.effect_function import symmetric
 from fedeffect.combining.totals.judging.baselines import Baselines
 from fedeffect.combining.totals.judging.findings import Finding, Verdicts
 from fedeffect.combining.totals.judging.likely_swaps import allowances_for_swaps
+from fedeffect.combining.totals.judging.miscoded_outcomes import Miscodings
 from fedeffect.combining.totals.judging.missing_covariates import MissingCovariates
 from fedeffect.combining.totals.judging.omitted_bias import Foreseen
 from fedeffect.combining.totals.judging.shared_patients import same_patients
@@ -57,6 +58,7 @@ class Agreement:
     """The value of the first feature of the modifiers."""
     has_majority: bool = True
     by_policy: Mapping[str, float] = field(default_factory=dict)  # as `Reversals` gives it
+    miscodings: Miscodings = field(default_factory=Miscodings)
 
     def given(self, findings: Sequence[Finding]) -> "Agreement":
         """The comparison again, with the sites standing as these further findings leave them."""

@@ -2,6 +2,7 @@
 
     From the summaries' open parts, so that the verdicts can decide which sites are opened together:
     reversed_coding      a treatment or an outcome that runs against the other sites'
+    miscoded_outcomes    a further outcome that does so, which changes no site's standing
     faults               a risk far outside 0 to 1
     missing_covariates   the sites that cannot adjust for all that others do
     unlike_effects       an effect unlike the others', for like patients
@@ -21,6 +22,7 @@ from functools import cache, lru_cache, partial
 from fedeffect.combining.totals.judging.agreement import Agreement
 from fedeffect.combining.totals.judging.faults import impossible_risks
 from fedeffect.combining.totals.judging.findings import Verdicts
+from fedeffect.combining.totals.judging.miscoded_outcomes import Miscodings
 from fedeffect.combining.totals.judging.missing_covariates import MissingCovariates
 from fedeffect.combining.totals.judging.reversed_coding import Reversals
 from fedeffect.combining.totals.judging.unlike_effects import sides, unlike_effects
@@ -47,6 +49,7 @@ def _judged(request: PooledScore, summaries: tuple[tuple[str, Message], ...]) ->
     reversals = Reversals.of(request.header, sites.traits, len(summaries), sides(sites), in_cluster)
     sites = replace(sites, by_policy=reversals.by_policy)
     sites = sites.given([*reversals.findings, *impossible_risks(sites.effects)])
+    sites = replace(sites, miscodings=Miscodings.of(request, sites.traits, sites.effects))
     sites = sites.given(sites.missing.findings(sites.verdicts.sites("agreeing")))
     findings, has_majority = unlike_effects(sites, reversals.doubts)
     if not has_majority:

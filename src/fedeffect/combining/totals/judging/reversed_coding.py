@@ -93,6 +93,20 @@ class Reversals:
         return found
 
 
+def odd_outcomes(traits: Mapping[str, Total]) -> dict[str, bool]:
+    """The sites whose outcome runs against the others' or is unrelated, and whether those outvote each.
+
+    It is for a further outcome, of which no site has an effect of its own to settle a doubt.
+    """
+    if len(traits) < 2:
+        return {}
+    vote = _Vote(list(traits.values()), 0.0, are_few=True)
+    is_reversed = vote.patterns[OUTCOME].log_odds > vote.sure_odds
+    faults = (vote.fault(at, OUTCOME, None) for at in range(len(traits)))
+    found = zip(traits, faults, is_reversed, strict=True)
+    return {site: bool(fault) for site, fault, reverses in found if fault or reverses}
+
+
 @dataclass(frozen=True)
 class _Pattern:
     """Each site's figures beside what the other sites lead one to expect. Arrays are (sites, directions)."""
@@ -179,7 +193,7 @@ class _Vote:
         self._are_few = are_few
         self.sure_odds = float(log(len(traits) / FALSE_ALARM))
         self._patients = floats([patients_read(each) for each in traits])
-        self._known = floats([each.patients for each in traits])
+        self._known = floats([each.patients[:1] for each in traits])
         correlations, errors, variances = np.array([_correlations(each) for each in traits]).swapaxes(0, 1)
         means = floats([each.sums["directions"] for each in traits]) / self._patients[:, None]
         usual = np.apply_along_axis(median_of_others, 0, means)
@@ -235,7 +249,7 @@ class _Vote:
 def _correlations(traits: Total) -> list[Floats]:
     """(labels, directions): the correlations, their standard errors, and the directions' variances."""
     patients = patients_read(traits)
-    labelled = np.append(patients, traits.patients)[:, None]
+    labelled = np.append(patients, traits.patients[0])[:, None]
     labels, directions = (
         np.maximum(traits.sums[name], np.sqrt(traits.variances[name]) + 1)
         for name in ("label squares", "direction squares")

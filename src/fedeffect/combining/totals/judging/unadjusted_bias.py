@@ -16,6 +16,7 @@ import numpy as np
 
 from fedeffect.combining.totals.carrying import Comparison, Scale, factors_between
 from fedeffect.combining.totals.figures import once_for_measure
+from fedeffect.combining.totals.hazards import LogRatio
 from fedeffect.combining.totals.judging.agreement import Agreement
 from fedeffect.combining.totals.judging.findings import Finding
 from fedeffect.combining.totals.judging.missing_covariates import MOST_TIMES, USUAL_SHARE
@@ -33,6 +34,7 @@ from fedeffect.support.caching import cached_property
 _PRIOR = floats([0.5, 0.47, 0.03])  # of no bias, of that which is foreseen, and of any
 _IF_LEFT_OUT = floats([0.02, 0.95, 0.03])
 """The same, where the hospitals declare that their doctors know what the extract lacks."""
+_IF_UNFORESEEN = floats([0.97, 1e-100, 0.03])  # the same, for a figure that has the headline's allowance too
 _UNSHARED = 0.7
 """Of the foreseen bias. It takes covariates to be independent, but the others usually stand in for a part."""
 _IN_FULL = 0.35
@@ -133,6 +135,33 @@ class UnadjustedBias:
             for gap in (gaps[Scale.DIFFERENCE], np.clip(0.0, gaps.min(), gaps.max()))
         )
         return replace(whole, correction=unexplained.correction)
+
+    def shown_in(self, figure: Callable[[Reading], Contrast | LogRatio | None], measure: Measure) -> Floats:
+        """The allowances for a bias that only this figure's own gap shows.
+
+        A confounder may move the early risks and the hazards, though nearly everyone's event comes by the
+        horizon.
+        """
+        readings = self.both, self.unadjusted, self.adjusted
+        both, unadjusted, adjusted = map(figure, readings)
+        whole, theirs, others = (each.while_followed(measure) for each in readings)
+        if not (both and unadjusted and adjusted and whole and theirs and others):
+            return np.zeros(2)
+        times = np.ones(1)
+        if isinstance(unadjusted, Contrast) and isinstance(adjusted, Contrast):
+            times = factors_between(unadjusted, adjusted)
+        gaps = unadjusted.estimate - times * adjusted.estimate
+        concentration = sum(self._concentration(_sites(each)) for each in readings[1:])
+        between = self._between * concentration * np.square(both.standard_error / self._headline_error)
+        variance = float(total(np.square([unadjusted.standard_error, adjusted.standard_error])) + between)
+        gap = _Gap(float(np.clip(0.0, gaps.min(), gaps.max())), 0.0, variance).times(_share(theirs, others))
+        most = self._foreseen_in(self.both, measure).sway * USUAL_SHARE * measure.outcome_plan.spread
+        most *= both.standard_error / whole.standard_error
+        return weighed(*gap, both.standard_error, 0.0, most, _IF_UNFORESEEN).allowances
+
+    @cached_property
+    def _headline_error(self) -> float:
+        return self.both.headline.standard_error if self.both.headline else math.inf
 
     def findings(self, question: Question) -> list[Finding]:
         sites = sorted(_sites(self.unadjusted)) if self._is_shown() else []
