@@ -65,3 +65,19 @@ def test_sites_with_only_flags_are_no_copies_unless_they_hold_one_table():
     sites = {f"site_{at}": ward(8000, at % 5) for at in range(6)}
     (warning,) = told(run(sites, covariates=["diabetes"], **BINARY).estimate)
     assert [name for name in sites if name in warning] == ["site_0", "site_5"]
+
+
+def test_tables_of_nothing_but_flags_are_no_copies_unless_they_are_one_table():
+    """With no identifier, like rows have like keys at every site."""
+    flags = "diabetes", "sprain", "treated", "died"
+    sites = {f"site_{at}": {name: ward(8000, at % 5)[name] for name in flags} for at in range(6)}
+    (warning,) = told(run(sites, covariates=["diabetes", "sprain"], **BINARY).estimate)
+    assert [name for name in sites if name in warning] == ["site_0", "site_5"]
+
+
+@known("P57: three flags say too little to tell two samples of one size from one table")
+def test_tables_of_one_covariate_flag_are_never_taken_for_copies():
+    flags = "diabetes", "treated", "died"
+    for seed in range(6):
+        sites = {f"site_{at}": {name: ward(8000, [seed, at])[name] for name in flags} for at in range(12)}
+        assert not told(run(sites, covariates=["diabetes"], **BINARY).estimate)

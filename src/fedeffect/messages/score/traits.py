@@ -17,6 +17,7 @@ from numpy.typing import ArrayLike
 
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.exact.message import Message
+from fedeffect.messages.cohort.encoding import Encoding, Number
 from fedeffect.messages.learner.regressions import OUTCOME
 from fedeffect.messages.score.plan import SAMPLING_SHARE, ScorePlan
 from fedeffect.messages.score.sealed import part
@@ -29,6 +30,7 @@ DIRECTIONS = PREDICTORS + COLUMNS
 FURTHER_SIZE = DIRECTIONS + 3
 """A compared outcome's products, the squares of its predictor and of its label, and its sum."""
 BUCKETS = 32
+HASHED_COVARIATES = 16
 MOST_ROWS = 1 << 14  # that are read
 
 _LEADING_NOISE = 5.0
@@ -53,6 +55,11 @@ def compared_outcomes(question: Question, plan: ScorePlan) -> list[int]:
         for number, each in enumerate(plan.outcomes[1:], 1)
         if question.intake.is_mapped and (each.kind == "continuous" or _RARE < each.mean < 1 - _RARE)
     ]
+
+
+def has_measurement(encoding: Encoding) -> bool:
+    """Whether the covariates in the fingerprint take enough values to tell patients apart."""
+    return any(isinstance(each, Number) and each.continuous for each in encoding.columns[:HASHED_COVARIATES])
 
 
 def traits_layout(rows: int, compared: int = 0) -> Layout:

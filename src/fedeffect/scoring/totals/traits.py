@@ -12,19 +12,26 @@ from fedeffect.exact.message import Message
 from fedeffect.exact.random import mix
 from fedeffect.learner.search.fit_sample import codes_of
 from fedeffect.learner.site.own_effects import mean_of
-from fedeffect.messages.cohort.encoding import Encoding, Number
+from fedeffect.messages.cohort.encoding import Encoding
 from fedeffect.messages.learner.further import SIGN
 from fedeffect.messages.learner.linear import Linear
 from fedeffect.messages.learner.models import FIRST_LINE, INTERCEPT, SharedModels
 from fedeffect.messages.learner.regressions import GUIDES, OUTCOME
 from fedeffect.messages.pooled import PooledScore
-from fedeffect.messages.score.traits import BUCKETS, COLUMNS, MOST_ROWS, PREDICTORS, traits_layout
+from fedeffect.messages.score.traits import (
+    BUCKETS,
+    COLUMNS,
+    HASHED_COVARIATES,
+    MOST_ROWS,
+    PREDICTORS,
+    has_measurement,
+    traits_layout,
+)
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.further.predictors import SharedPredictors
 from fedeffect.study.conditions import Mask
 
 _FURTHEST = 2.5  # standard deviations, along a direction
-_HASHED_COVARIATES = 16
 
 
 def traits_vector(
@@ -140,9 +147,8 @@ def _fingerprint(encoding: Encoding, rows: ModelRows) -> Floats:
 
     Without a measurement those take too few values, so the hash of her identifier counts too.
     """
-    columns = encoding.columns[:_HASHED_COVARIATES]
-    has_measurement = any(isinstance(column, Number) and column.continuous for column in columns)
-    hashes = mix(rows.lots.astype(np.uint64) * np.uint64(not has_measurement), 1)
+    columns = encoding.columns[:HASHED_COVARIATES]
+    hashes = mix(rows.lots.astype(np.uint64) * np.uint64(not has_measurement(encoding)), 1)
     for codes in (rows.treated, *rows.codes[: len(columns)]):
         hashes = mix(hashes + codes.astype(np.uint16), 1)
     hashes = hashes[rows.first]

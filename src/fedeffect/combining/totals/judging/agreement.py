@@ -27,7 +27,7 @@ from fedeffect.combining.transfer.heterogeneity import division
 from fedeffect.combining.transfer.posterior import Borrowing, borrow
 from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, floats, total
-from fedeffect.messages.score.traits import patients_read
+from fedeffect.messages.score.traits import has_measurement, patients_read
 from fedeffect.messages.sums import Total
 from fedeffect.support.caching import cached_property
 
@@ -156,7 +156,8 @@ class Agreement:
 
     @cached_property
     def copies(self) -> list[tuple[str, ...]]:
-        return same_patients(self.traits, self.missing.rows)
+        by_keys = not has_measurement(self.sizes.request.encoding)
+        return same_patients(self.traits, self.missing.rows, self.sizes.arms if by_keys else None)
 
     def mean_over(self, sites: Collection[str], values: Floats) -> Floats:
         """Along the last axis, by the sites' part in the headline.

@@ -4,28 +4,65 @@ Their fingerprints then differ by the noise alone. Such sites stay in, and varia
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats, floats, log, total
+from fedeffect.exact.maths import Floats, floats, log, normal_quantile, total
 from fedeffect.messages.score.traits import BUCKETS, patients_read
 from fedeffect.messages.sums import Total
 
 _FALSE_ALARM = 0.001
 """A bound on the chance that any two sound sites of one size are taken for copies."""
 _SAME_SIZE = 40.0  # rows: four times the noise on a difference, under the default policy
+_OTHER_TRAITS = "directions", "direction squares", "products", "outcomes"
+_UNLIKE = 0.002  # the chance that noise takes true copies' other traits too far apart
 
 
-def same_patients(traits: Mapping[str, Total], rows: Mapping[str, int]) -> list[tuple[str, ...]]:
+def same_patients(
+    traits: Mapping[str, Total], rows: Mapping[str, int], arms: Mapping[str, Floats] | None = None
+) -> list[tuple[str, ...]]:
+    """With `arms`, those and the other traits must match too.
+
+    That is for fingerprints that rest on patients' keys. Rows that are alike in every column and have no
+    identifier get the same keys at every site.
+    """
     names = list(traits)
-    groups = copies(
+    found = copies(
         floats([traits[site].sums["fingerprint"] for site in names]),
         floats([patients_read(traits[site]) / BUCKETS for site in names]),
         floats([traits[site].variances["fingerprint"][0] for site in names]),
         floats([rows[site] for site in names]),
     )
-    return [tuple(names[at] for at in group) for group in groups]
+    groups = [tuple(names[at] for at in group) for group in found]
+    return groups if arms is None else [each for group in groups for each in _alike(group, traits, arms)]
+
+
+def _alike(
+    sites: Sequence[str], traits: Mapping[str, Total], arms: Mapping[str, Floats]
+) -> Iterator[tuple[str, ...]]:
+    """The groups of these whose arms and other traits differ by no more than noise."""
+    values, noise = [], []
+    for site in sites:
+        sums, variances = traits[site].sums, traits[site].variances
+        values.append(np.hstack([arms[site], *(sums[name].ravel() for name in _OTHER_TRAITS)]))
+        of_arms = np.full(2, variances["patients"][0])
+        noise.append(np.hstack([of_arms, *(variances[name].ravel() for name in _OTHER_TRAITS)]))
+    figures, noises = floats(values), floats(noise) + 1e-6
+    left = np.arange(len(sites))
+    while len(left) > 1:
+        squares = total(np.square(figures[left] - figures[left[0]]) / (noises[left] + noises[left[0]]))
+        is_same = squares < _most_squares(figures.shape[1])
+        if is_same[1:].any():
+            yield tuple(sites[at] for at in left[is_same])
+        left = left[~is_same]
+
+
+def _most_squares(degrees: int) -> float:
+    """Wilson and Hilferty's quantile of chi squared."""
+    variance = 2 / (9 * degrees)
+    root = 1 - variance + float(normal_quantile(1 - _UNLIKE)) * math.sqrt(variance)
+    return degrees * root * root * root
 
 
 def copies(figures: Floats, sampling: Floats, noise: Floats, rows: Floats) -> list[list[int]]:
