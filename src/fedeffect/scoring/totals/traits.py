@@ -93,7 +93,7 @@ def _compared(
 
 def _spread(shared: SharedPredictors, place: int) -> float:
     """About that of a further outcome's predictor. It is public, so no patient can scale the others'."""
-    regression = shared.regressions.get((place, "outcome"))
+    regression = shared.regressions.get((place, "outcome", None))
     if regression is None or shared.factors is None or not regression.columns:
         return 0.0
     squares = np.square(regression.coefficients) * shared.factors.mean_squares(regression.columns)
