@@ -95,13 +95,13 @@ class Sizes:
             return sizes * self._has[:, len(self.request.question.subgroups) + measure.outcome - 1]
         if subgroup is None:
             return sizes
-        sizes = sizes * self._has[:, subgroup]
-        shown = sizes * floats([self._clear_share(own, subgroup) for own in self._own])
-        # The sites that show none of the subgroup share what the plan leaves of it.
+        rows = self._rows * self._has[:, subgroup]
+        shares = floats([self._clear_share(own, subgroup) for own in self._own])
+        # The sites that show none of the subgroup share the rows that the plan leaves of it.
         usual = sum(measure.population_plan.rows) / sum(measure.plan.headline.population_plan.rows)
-        unclear = sizes * (shown == 0)
-        left = max(float(usual * total(sizes) - total(shown)), 1.0)
-        return floats(shown + unclear * min(left / max(float(total(unclear)), 1.0), 1.0))
+        left = max(float(usual * total(self._rows) - total(shares * rows)), 1.0)
+        elsewhere = min(left / max(float(total(rows * (shares == 0))), 1.0), 1.0)
+        return floats(sizes * self._has[:, subgroup] * np.where(shares > 0, shares, elsewhere))
 
     def _clear_share(self, own: Reading | None, subgroup: int) -> float:
         """Of a site's population that is in a subgroup, or 0 if noise could explain it."""

@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 
 from fedeffect.combining.totals.judging.reversed_coding import odd_outcomes
+from fedeffect.dictionary.model import Entry
 from fedeffect.messages.cohort.conventions import site_hash
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.score.traits import as_main_outcome
@@ -26,11 +27,15 @@ class Miscodings:
         """The `large` sites have enough patients in each arm for a batch of their own."""
         suspects, withheld = {}, []
         for at, number in enumerate(request.compared):
-            recorded = {site: its for site in traits if (its := as_main_outcome(traits[site], at))}
-            found = odd_outcomes(recorded)
-            if odd := [site for site in found if not _is_checked(request, number, site)]:
-                suspects[number] = odd
-                if 2 * len(odd) >= len(recorded) or not all(found[site] and site in large for site in odd):
+            # A site that truly differs is no witness against the others.
+            entries = _entries(request, number)
+            heard = (
+                site for site in traits if not any(its.is_checked_at(site_hash(site)) for its in entries)
+            )
+            recorded = {site: its for site in heard if (its := as_main_outcome(traits[site], at))}
+            if odd := odd_outcomes(recorded):
+                suspects[number] = [*odd]
+                if 2 * len(odd) >= len(recorded) or not all(odd[site] and site in large for site in odd):
                     withheld.append(number)
         return cls(suspects, withheld)
 
@@ -49,7 +54,7 @@ class Miscodings:
         )
 
 
-def _is_checked(request: PooledScore, number: int, site: str) -> bool:
-    question, dictionary = request.question, request.header.dictionary
-    columns = sources(columns_of(other_outcomes(question)[number - 1]), formulas(question))
-    return any(dictionary.entry(column).is_checked_at(site_hash(site)) for column in columns)
+def _entries(request: PooledScore, number: int) -> list[Entry]:
+    """The dictionary's, for the columns behind an outcome."""
+    columns = sources(columns_of(other_outcomes(request.question)[number - 1]), formulas(request.question))
+    return [*map(request.header.dictionary.entry, columns)]

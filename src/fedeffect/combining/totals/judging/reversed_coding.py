@@ -102,7 +102,10 @@ def odd_outcomes(traits: Mapping[str, Total]) -> dict[str, bool]:
         return {}
     vote = _Vote(list(traits.values()), 0.0, are_few=True)
     is_reversed = vote.patterns[OUTCOME].log_odds > vote.sure_odds
-    faults = (vote.fault(at, OUTCOME, None) for at in range(len(traits)))
+    # One site's strong pattern must not make the lack of it a fault at the rest.
+    usual = np.abs(np.apply_along_axis(median_of_others, 0, vote.patterns[OUTCOME].figures)).max(axis=1)
+    is_tried = is_reversed | (usual > _STRONG_CORRELATION)
+    faults = (tried and vote.fault(at, OUTCOME, None) for at, tried in enumerate(is_tried))
     found = zip(traits, faults, is_reversed, strict=True)
     return {site: bool(fault) for site, fault, reverses in found if fault or reverses}
 
