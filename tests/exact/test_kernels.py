@@ -415,14 +415,15 @@ def test_row_sums(rng, rows, share_first, size):
     treated = masks[0, 0]
     values = rng.normal(0, 5, (6, rows))
     assert_twins(lambda: row_sums.masked_sums(masks, values[0]))
-    assert_twins(lambda: row_sums.moments(first, treated, values[0], values[1:3], tuple(values[3:])))
+    steps = row_sums.steps_within(rng.lognormal(8, 2, 6))
+    assert_twins(lambda: row_sums.moments(first, treated, values[0], values[1:3], tuple(values[3:]), steps))
 
     bins = rng.integers(size, size=rows)
     held = rng.random(rows), rng.exponential(9, (2, size)), rng.integers(-9999, 9999, (3, size))
     assert_twins(lambda: row_sums.binned_sums(bins.astype(np.int16), treated, values[:2], *held))
 
     factors = rng.exponential(1, (4, size)), bins, rng.exponential(2, rows)
-    timed = treated, values[0], values[1], factors, np.cumsum(rng.exponential(1, 5)), rng.random(4)
+    timed = treated, values[0], values[1], factors, np.cumsum(rng.exponential(1, 5)), rng.random(4), steps[:2]
     assert_twins(lambda: row_sums.exposures(*timed)[0])
     assert_twins(lambda: row_sums.exposures(*timed)[1])
 

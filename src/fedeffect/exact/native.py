@@ -12,7 +12,7 @@ PATHS = ("avx512", "avx2", "portable", "numpy")
 """Fastest first."""
 
 VARIABLE = "FEDEFFECT_KERNELS"
-_INTERFACE = 26  # must equal INTERFACE in c/module.c
+_INTERFACE = 27  # must equal INTERFACE in c/module.c
 
 
 def _compiled() -> ModuleType | None:

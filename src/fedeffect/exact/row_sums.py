@@ -1,4 +1,7 @@
-"""Sums over rows that no order can change, since each row's term is first rounded to a whole number."""
+"""Sums over rows that no order can change, since each row's term is first rounded to a whole number.
+
+journal/precision-of-sums.md has the bounds on rounding and overflow.
+"""
 
 from itertools import combinations_with_replacement
 
@@ -11,7 +14,12 @@ from fedeffect.exact.rows import Shorts
 from fedeffect.exact.tracing import Traced
 
 ONE = 2.0**20
-"""A term is rounded to a whole multiple of one part in this."""
+"""The steps in one patient, for a sum that counts patients."""
+FULL = 2.0**36
+"""The steps in the most that a patient can add to a weighted sum.
+
+Rounding 2^26 rows then moves the sum by at most a thousandth of that, and 2^27 patients cannot overflow it.
+"""
 
 TERMS = 6
 PAIRS = (*combinations_with_replacement(range(4), 2), (4, 4), (5, 5))
@@ -21,9 +29,14 @@ Whole = NDArray[np.int64]
 Flags = NDArray[np.bool_]
 
 
-def rounded(values: Floats | float) -> Floats:
-    """In units of 1 / ONE, still held as floats."""
-    return np.rint(np.multiply(values, ONE))
+def steps_within(most: Floats | float) -> Floats:
+    """The steps in one unit, if no term passes `most`. They are a power of two, so scaling is exact."""
+    return np.ldexp(FULL, -np.frexp(most)[1])
+
+
+def rounded(values: Floats | float, steps: Floats | float = ONE) -> Floats:
+    """In whole steps, still held as floats."""
+    return np.rint(np.multiply(values, steps))
 
 
 def summed(whole_values: Floats) -> Whole:
@@ -40,30 +53,43 @@ def masked_sums(masks: Flags, values: Floats) -> Whole:
     return sums
 
 
-def ratio_terms(treated: Flags, members: Floats, means: Floats, own: tuple[Floats, Floats, Floats]) -> Floats:
-    """(TERMS, rows), rounded: a denominator in each arm, then a numerator, and then a weight.
+def ratio_terms(
+    treated: Flags, members: Floats, means: Floats, own: tuple[Floats, Floats, Floats], steps: Floats
+) -> Floats:
+    """(TERMS, rows), each in its `steps`: a denominator in each arm, then a numerator, and then a weight.
 
     A row adds `own` to those three in its own arm. To both arms' it adds `members`, and those times `means`.
     """
     arms = np.stack([~treated, treated])
-    return rounded(np.vstack([members + arms * own[0], members * means + arms * own[1], arms * own[2]]))
+    terms = np.vstack([members + arms * own[0], members * means + arms * own[1], arms * own[2]])
+    return rounded(terms, steps[:, None])
 
 
 def with_products(terms: Floats) -> Whole:
     """The sums of the terms, and then of their `PAIRS`' products."""
-    products = [summed(np.rint(terms[i] / ONE * terms[j])) for i, j in PAIRS]
+    products = [summed(np.rint(terms[i] / FULL * terms[j])) for i, j in PAIRS]
     return np.concatenate([summed(terms), products])
 
 
+def product_steps(steps: Floats) -> Floats:
+    """The steps in one unit of each sum that `with_products` gives."""
+    return np.append(steps, [steps[i] * steps[j] / FULL for i, j in PAIRS])
+
+
 def moments(
-    first: Flags, treated: Flags, members: Floats, means: Floats, own: tuple[Floats, Floats, Floats]
+    first: Flags,
+    treated: Flags,
+    members: Floats,
+    means: Floats,
+    own: tuple[Floats, Floats, Floats],
+    steps: Floats,
 ) -> Whole:
     """`with_products` of the `ratio_terms`, once those are added up from each `first` row to the next."""
     if native.kernels:
         sums = np.zeros(TERMS + len(PAIRS), np.int64)
-        native.kernels.moments(*native.dense(first, treated, members, means, *own), sums)
+        native.kernels.moments(*native.dense(first, treated, members, means, *own, steps), sums)
         return sums
-    terms = ratio_terms(treated, members, means, own)
+    terms = ratio_terms(treated, members, means, own, steps)
     return with_products(terms if first.all() else np.add.reduceat(terms, np.flatnonzero(first), axis=1))
 
 
@@ -91,8 +117,10 @@ def exposures(
     factors: tuple[Floats, NDArray[np.intp], Floats],
     edges: Floats,
     rates: Floats,
+    steps: Floats,
 ) -> tuple[Whole, Floats]:
-    """The weighted share of each interval that rows last: each arm's sums, and each row's total by `rates`.
+    """The weighted share of each interval that rows last: each arm's sums in its `steps`, and each row's
+    total by `rates`.
 
     A row's weight in an interval has a further factor. Those are a table, (intervals, columns); each row's
     column in it; and the most that each row's may be.
@@ -102,10 +130,12 @@ def exposures(
     if native.kernels:
         sums = np.zeros((2, len(rates)), np.int64)
         totals = np.zeros(len(times))
-        given = treated, weights, times, table, columns, most, edges[:-1], paces, rates
+        given = treated, weights, times, table, columns, most, edges[:-1], paces, rates, steps
         native.kernels.exposures(*native.dense(*given), sums, totals)
         return sums, totals
     spent = np.clip((times - edges[:-1, None]) * paces[:, None], 0.0, 1.0)
     weighted = weights * np.minimum(table[:, columns], most) * spent
-    sums = summed(np.stack([~treated, treated])[:, None] * rounded(weighted))
+    sums = summed(
+        np.stack([~treated, treated])[:, None] * rounded(weighted, np.where(treated, steps[1], steps[0]))
+    )
     return sums, np.add.accumulate(weighted * rates[:, None])[-1] + 0.0

@@ -136,12 +136,12 @@ typedef struct {
     void (*layer_products)(const float *left, Size lefts, const float *right, Size rights, Size rows, double *sums);
     void (*masked_sums)(const uint8_t *masks, Size count, const double *values, Size rows, uint64_t *sums);
     void (*moments)(const uint8_t *first, const uint8_t *treated, const double *members, const double *means,
-                    const double *const own[3], Size rows, uint64_t *sums);
+                    const double *const own[3], const double *steps, Size rows, uint64_t *sums);
     Status (*binned_sums)(const int16_t *bins, const uint8_t *treated, const double *weights, const double *shares,
                           Size rows, const double *limits, Size size, const uint64_t *values, Size terms, uint64_t *sums);
     void (*exposures)(const uint8_t *treated, const double *weights, const double *times, Size rows, const double *table,
                       Size width, const int64_t *columns, const double *most, const double *starts, const double *spans,
-                      const double *rates, Size intervals, uint64_t *sums, double *totals);
+                      const double *rates, const double *steps, Size intervals, uint64_t *sums, double *totals);
     Status (*table_products)(const Tables *, const int16_t *bins, Size rows, int16_t *values, float *lengths);
     Status (*flag_products)(Flags, int to_rows, const int64_t *values, Size functions, uint64_t *sums);
     Status (*evaluate)(const Step *, Size length, Size constants, Size room, const Lines *, Size rows);

@@ -7,7 +7,7 @@
 #include "kernels.h"
 
 enum {
-    INTERFACE = 26, /* native.py expects this number; raise both when a signature changes */
+    INTERFACE = 27, /* native.py expects this number; raise both when a signature changes */
     MOST_ARRAYS = 18,
     LONG_CALL = 1 << 15, /* bytes of arguments, under which the GIL is kept; 512 KiB was slower, in journal/native-kernels.md */
 };
@@ -283,10 +283,10 @@ FUNCTION(masked_sums, "?mr dr qm!") {
     return DONE;
 }
 
-FUNCTION(moments, "?r ?r dr d2r dr dr dr qs!") {
+FUNCTION(moments, "?r ?r dr d2r dr dr dr d6 qs!") {
     if (SIZE('s') != MOMENTS) return OUT_OF_RANGE;
     const double *const own[3] = {ARRAY(4), ARRAY(5), ARRAY(6)};
-    kernels->moments(ARRAY(0), ARRAY(1), ARRAY(2), ARRAY(3), own, SIZE('r'), ARRAY(7));
+    kernels->moments(ARRAY(0), ARRAY(1), ARRAY(2), ARRAY(3), own, ARRAY(7), SIZE('r'), ARRAY(8));
     return DONE;
 }
 
@@ -302,10 +302,10 @@ FUNCTION(binned_sums, "hr ?r d2r dr d2b qtb q22t!") {
                                 ARRAY(6));
 }
 
-FUNCTION(exposures, "?r dr dr dkw qr dr dk dk dk q2k! dr!") {
+FUNCTION(exposures, "?r dr dr dkw qr dr dk dk dk d2 q2k! dr!") {
     if (!places_below(ARRAY(4), SIZE('r'), SIZE('w'))) return OUT_OF_RANGE;
     kernels->exposures(ARRAY(0), ARRAY(1), ARRAY(2), SIZE('r'), ARRAY(3), SIZE('w'), ARRAY(4), ARRAY(5), ARRAY(6), ARRAY(7),
-                       ARRAY(8), SIZE('k'), ARRAY(9), ARRAY(10));
+                       ARRAY(8), ARRAY(9), SIZE('k'), ARRAY(10), ARRAY(11));
     return DONE;
 }
 

@@ -1,6 +1,6 @@
 /* Twins of row_sums.py and table_products.py. Sums have no sign, so that they may wrap round as NumPy's do. */
 
-static const double ROW_ONE = 1 << 20;
+static const double ROW_ONE = 0x1p20, ROW_FULL = 0x1p36;
 
 #if WIDTH == 64
 /* Without the addition, GCC makes this one call that it cannot vectorise. */
@@ -36,23 +36,23 @@ INLINE void add_moments(const double (*terms)[STRETCH + 1], Size count, uint64_t
     uint64_t sums[MOMENTS] = {0};
     for (Size i = 0; i < count; i++) {
         EACH(t, 6) sums[t] += whole_number(terms[t][i]);
-        EACH(p, 12) sums[6 + p] += whole_number(terms[LEFT[p]][i] / ROW_ONE * terms[RIGHT[p]][i]);
+        EACH(p, 12) sums[6 + p] += whole_number(terms[LEFT[p]][i] / ROW_FULL * terms[RIGHT[p]][i]);
     }
     for (int at = 0; at < MOMENTS; at++) total[at] += sums[at];
 }
 
 /* Place 0 holds the last patient of the stretch before, whose rows may go on. */
 KERNEL void moments(const uint8_t *first, const uint8_t *treated, const double *members, const double *means,
-                    const double *const own[3], Size rows, uint64_t *sums) {
-    double terms[6][STRETCH + 1];
-    EACH(t, 6) terms[t][0] = 0;
+                    const double *const own[3], const double *its_steps, Size rows, uint64_t *sums) {
+    double terms[6][STRETCH + 1], steps[6];
+    EACH(t, 6) terms[t][0] = 0, steps[t] = its_steps[t];
     for (Size row = 0; row < rows; row += STRETCH) {
         const Size length = least(STRETCH, rows - row);
         for (Size i = 0, r = row; i < length; i++, r++) EACH(arm, 2) {
             const double in_arm = arm ? (double)treated[r] : 1.0 - treated[r];
-            terms[arm][i + 1] = rint((members[r] + in_arm * own[0][r]) * ROW_ONE);
-            terms[2 + arm][i + 1] = rint((members[r] * means[arm * rows + r] + in_arm * own[1][r]) * ROW_ONE);
-            terms[4 + arm][i + 1] = rint(in_arm * own[2][r] * ROW_ONE);
+            terms[arm][i + 1] = rint((members[r] + in_arm * own[0][r]) * steps[arm]);
+            terms[2 + arm][i + 1] = rint((members[r] * means[arm * rows + r] + in_arm * own[1][r]) * steps[2 + arm]);
+            terms[4 + arm][i + 1] = rint(in_arm * own[2][r] * steps[4 + arm]);
         }
         Size last = length;
         if (memchr(first + row, 0, (unsigned)length)) {
@@ -97,7 +97,8 @@ KERNEL Status binned_sums(const int16_t *bins, const uint8_t *treated, const dou
 
 KERNEL void exposures(const uint8_t *treated, const double *weights, const double *times, Size rows, const double *table,
                       Size width, const int64_t *columns, const double *most, const double *starts, const double *paces,
-                      const double *rates, Size intervals, uint64_t *sums, double *restrict totals) {
+                      const double *rates, const double *steps, Size intervals, uint64_t *sums, double *restrict totals) {
+    const double control_steps = steps[0], further_steps = steps[1] - steps[0];
     int is_in_order = 1;
     for (Size row = 0; row < rows; row++) is_in_order &= columns[row] == row;
     for (Size row = 0; row < rows; row += STRETCH)
@@ -112,7 +113,7 @@ KERNEL void exposures(const uint8_t *treated, const double *weights, const doubl
             for (Size i = 0, r = row; i < length; i++, r++) {
                 const double factor = factors[i] < most[r] ? factors[i] : most[r];
                 const double weighted = weights[r] * factor * within((times[r] - start) * pace, 0, 1);
-                const uint64_t units = whole_number(weighted * ROW_ONE);
+                const uint64_t units = whole_number(weighted * (control_steps + further_steps * treated[r]));
                 both += units;
                 of_treated += units & -(uint64_t)treated[r];
                 totals[r] += weighted * rate;

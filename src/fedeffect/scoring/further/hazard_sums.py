@@ -14,6 +14,7 @@ from fedeffect.cohort.rows import FollowUp, OtherOutcome, Places
 from fedeffect.exact.maths import Floats, floats
 from fedeffect.messages.score.plan import Cuts, Heaviest, Measure
 from fedeffect.scoring.totals.measures import hazard_sums
+from fedeffect.scoring.totals.steps import Steps
 from fedeffect.scoring.totals.weighted import Named, Retention, WeightedRows
 from fedeffect.support.caching import cached_property
 
@@ -48,7 +49,7 @@ class HazardSums:
 class _Weighted:
     rows: WeightedRows
     at_risk: FollowUp
-    _if_none: dict[Cuts, Named] = field(default_factory=dict)
+    _if_none: dict[tuple[Cuts, bytes], Named] = field(default_factory=dict)
 
     def of_every_row(self, measure: Measure, outcome: OtherOutcome) -> Named:
         present = self.rows.only(outcome.is_present(len(self.rows.first)))
@@ -61,9 +62,10 @@ class _Weighted:
         if measure.has_sum_bounds or len(listed) > _MOST_LISTED * len(rows.first):
             yield self.of_every_row(measure, outcome)
             return
-        if measure.cuts not in self._if_none:
-            self._if_none[measure.cuts] = hazard_sums(measure, rows, at_risk)
-        yield self._if_none[measure.cuts]
+        alike = measure.cuts, Steps.of(measure).weighted.tobytes()
+        if alike not in self._if_none:
+            self._if_none[alike] = hazard_sums(measure, rows, at_risk)
+        yield self._if_none[alike]
 
         places = self._rows_of(np.unique(rows.patient[listed]))
         few, followed = rows.take(places), FollowUp(at_risk.lived[places], at_risk.ending[places])

@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats
-from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
+from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.row_sums import Whole, rounded, summed
 from fedeffect.messages.score.pilot import RUNGS, standing
 from fedeffect.messages.score.plan import Measure, SumKind
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
@@ -45,7 +45,10 @@ class Contributions:
         return {"swings": self._counts.ravel()} if self.measure.plan.is_pilot else {}
 
     def _of(self, terms: Floats) -> Floats:
-        return np.abs(self.rows.by_patient(rounded(terms)), dtype=np.float64) / ONE
+        """Each patient's rows are added in their own order, which no block changes."""
+        patient = self.rows.patient
+        sums = floats([np.bincount(patient, each) for each in np.atleast_2d(terms)])
+        return np.abs(sums if terms.ndim > 1 else sums[0])
 
     def _count(self, kind: SumKind, contributions: Floats) -> None:
         if self.measure.plan.is_pilot:

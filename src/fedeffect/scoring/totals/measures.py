@@ -27,6 +27,7 @@ from fedeffect.scoring.totals.contributions import Contributions
 from fedeffect.scoring.totals.hazards import cells_of
 from fedeffect.scoring.totals.intervals import intervals_of
 from fedeffect.scoring.totals.ratios import ratio_sums
+from fedeffect.scoring.totals.steps import Steps
 from fedeffect.scoring.totals.weighted import Named, WeightedRows
 from fedeffect.study.conditions import Mask
 
@@ -94,7 +95,7 @@ def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> N
         sums = {}
     described = rows.held(weights, weights, CLIP_FACTOR * measure.rows_noise)
     own = np.zeros(len(members)), weights * outcome.residual, described
-    return sums | {"means": ratio_sums(rows, own, (members, outcome.means))}
+    return sums | ratio_sums("means", measure, rows, own, (members, outcome.means))
 
 
 def _within_bounds(
@@ -116,7 +117,7 @@ def _within_bounds(
     sums: Named = {}
     if measure.has_effects:
         as_one_arm = replace(rows, treated=np.ones_like(rows.treated))
-        sums["effects"] = ratio_sums(as_one_arm, (members * kept, effects * kept, members * kept))
+        sums = ratio_sums("effects", measure, as_one_arm, (members * kept, effects * kept, members * kept))
     if measure.plan.is_pilot:
         most = rounded(effect_limits(measure))[:, None]
         sums["effect"] = summed(
@@ -168,7 +169,10 @@ def _hazard_sums(
     slopes = (np.diff(measure.scale) / spans)[intervals.holding] * clock.spans
     elapsed = clock.elapsed(follow_up.lived)
     factors = retention.table, retention.columns, retention.most
-    exposure, time_at_risk = exposures(rows.treated, rows.weights, elapsed, factors, clock.at_edges, slopes)
+    steps = Steps.of(measure)
+    exposure, time_at_risk = exposures(
+        rows.treated, rows.weights, elapsed, factors, clock.at_edges, slopes, steps.weighted
+    )
 
     ended = np.flatnonzero(follow_up.ending <= np.uint8(Ending.COMPETING))
     endings = follow_up.ending[ended]
@@ -186,32 +190,40 @@ def _hazard_sums(
     late = np.clip((lived - edges[last]) / np.diff(edges)[last], 0.0, 1.0) - 0.5
     cells = last + len(spans) * (arms + 2 * endings)
     by_cell = [
-        np.bincount(cells, rounded(each), 4 * len(spans)) for each in (final, onward * unspent, final * late)
+        np.bincount(cells, rounded(each, steps.weighted[arms]), 4 * len(spans))
+        for each in (final, onward * unspent, final * late)
     ]
 
     events, either = np.zeros((2, len(time_at_risk)))
     either[ended] = final
     events[ended] = final * (endings == np.uint8(Ending.EVENT))
-    sums = {
-        "rates": ratio_sums(rows, (time_at_risk, events, rows.weights)),
+    sums = ratio_sums("rates", measure, rows, (time_at_risk, events, rows.weights)) | {
         "exposure": exposure.ravel(),
         "endings": np.array(by_cell, np.int64).ravel(),
         "events": crude_sum(measure.plan, rows, follow_up.ending == np.uint8(Ending.EVENT)),
     }
     if measure.has_shared_endings:
-        sums["leaving"] = ratio_sums(rows, (time_at_risk, either, rows.weights))
+        sums |= ratio_sums("leaving", measure, rows, (time_at_risk, either, rows.weights))
     if measure.has_late_weights:
         further = retention.table[_EDGES.searchsorted(LATE) - 1].take(retention.columns)
         weights = rows.weights * np.minimum(further, retention.most)
-        sums["late"] = masked_sums(rows.arms & (follow_up.lived > LATE), weights * weights)
+        sums["late"] = _arms_sums(rows, weights * weights * (follow_up.lived > LATE), steps.of_kind("late"))
     return sums, (time_at_risk, events, either)
+
+
+def _arms_sums(rows: WeightedRows, values: Floats, steps: Floats) -> Whole:
+    """Each arm's sum, in its own steps."""
+    return masked_sums(rows.arms, values * rows.of_own_arm(steps / ONE))
 
 
 def hazard_parts(measure: Measure, clock: Clock, sums: Named) -> dict[str, Floats]:
     """The interval part and the timing part, from a site's `hazard_sums`."""
-    ended, unspent, late = sums[f"endings {measure.name}"].reshape(3, 2, 2, -1) / ONE
+    steps = Steps.of(measure).weighted[:, None]
+    ended, unspent, late = sums[f"endings {measure.name}"].reshape(3, 2, 2, -1) / steps
     ends = _EDGES.searchsorted(measure.edges)
-    spent = np.split(sums[f"exposure {measure.name}"].reshape(2, -1) / ONE * clock.spans, ends[1:-1], axis=1)
+    spent = np.split(
+        sums[f"exposure {measure.name}"].reshape(2, -1) / steps * clock.spans, ends[1:-1], axis=1
+    )
     exposed = np.column_stack([total(each) for each in spent]) / np.diff(clock.at_edges[ends])
     return {
         f"intervals {measure.name}": floats([*ended, exposed + unspent[0] + unspent[1]]),
@@ -229,10 +241,11 @@ def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
     most = CLIP_FACTOR * measure.lateness_noise
     lateness = (struck.held(each, np.abs(each), 2 * most) for each in tilt[sealed.SCORE :] * struck.inside)
     members = rows.held(rows.members, rows.members, CLIP_FACTOR * sealed.uncarried_noise(measure))
+    steps = Steps.of(measure).scored
     return {
-        "uncarried": _uncarried(members, outcome.means, outcome.uncarried[..., None]).ravel(),
-        "unseen": masked_sums(
-            struck.arms, struck.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_bound)
+        "uncarried": _uncarried(members, outcome.means, (outcome.uncarried * steps)[..., None]).ravel(),
+        "unseen": _arms_sums(
+            struck, struck.held(slopes, np.abs(slopes), sealed.DETAIL * measure.score_bound), steps
         ),
         "lateness": np.concatenate([masked_sums(struck.arms, each) for each in lateness]),
     }
@@ -242,27 +255,30 @@ def tilt_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
 def _uncarried(members: Floats, risks: Floats, factors: Floats) -> Whole:
     terms = factors * members
     terms[sealed.OWN_RISK :] *= risks
-    return summed(rounded(terms))
+    return summed(np.rint(terms))
 
 
 def imbalance_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
     """The part "imbalance". Where weights are limited, the outcome's model makes up the rest."""
     most = tuple(measure.if_even.score_bound.tolist())
     gaps = (rows.arms * rows.weights - rows.members) * np.minimum(rows.affordable(Heaviest(most, most)), 1.0)
-    terms = rows.by_patient(rounded(floats([gaps, gaps * (outcome.means - measure.outcome_plan.mean)])))
-    furthest = rounded(CLIP_FACTOR * sealed.imbalance_noise(measure))[..., None]
+    steps = Steps.of(measure).scored[:, None]
+    terms = floats([gaps, gaps * (outcome.means - measure.outcome_plan.mean)])
+    terms = rows.by_patient(rounded(terms, steps))
+    furthest = rounded(CLIP_FACTOR * sealed.imbalance_noise(measure)[..., None], steps)
     return summed(terms.clip(-furthest, furthest).reshape(4, -1))
 
 
 def evidence_sums(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:
     """From (kinds, rows): each row's part in how far a refinement of the models moved the effect."""
-    furthest = float(rounded(floats(CLIP_FACTOR * measure.evidence_noise)))
-    return _summed_within(rows.by_patient(_rounded_inside(evidence, rows.inside)), furthest)
+    steps = Steps.of(measure).evidence
+    furthest = float(rounded(CLIP_FACTOR * measure.evidence_noise, steps))
+    return _summed_within(rows.by_patient(_rounded_inside(evidence, rows.inside, steps)), furthest)
 
 
 @fused
-def _rounded_inside(values: Floats, inside: Mask) -> Floats:
-    return rounded(values * inside)
+def _rounded_inside(values: Floats, inside: Mask, steps: float) -> Floats:
+    return rounded(values * inside, steps)
 
 
 @fused

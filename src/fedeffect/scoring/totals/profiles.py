@@ -83,12 +83,12 @@ def profile_sums(
                 kept = _kept(its_rows, values, scores / furthest)
                 scores, errors = scores * kept, errors * _kept(its_rows, plain, errors / furthest)
             if each.is_own:
-                yield {"own pull": _times(values[: features.own], floats([scores / furthest]))}
+                yield {"own pull": _times(values[: features.own], _in_two(scores / furthest))}
                 continue
             leverages = its_rows.by_patient(_scaled(plain, errors / _leverage_unit(plan)))
             yield {
                 "meat": _gram(leverages),
-                "pulls": _times(values, floats([scores / furthest, its_members])),
+                "pulls": _times(values, np.vstack([_in_two(scores / furthest), its_members])),
             }
 
         is_even = (members[chunk] == 1).all()
@@ -106,16 +106,16 @@ def profile_parts(plan: ScorePlan, sums: Named) -> dict[str, Floats]:
     plain, every, _ = plan.features
     furthest = CLIP_FACTOR * sealed.profile_noise(plan)
     gram = sums["gram"].reshape(every, every) / (UNIT * UNIT)
-    pull, mix = sums["pulls"].reshape(2, -1) / (UNIT * ONE)
+    *pull, mix = sums["pulls"].reshape(3, -1) / (UNIT * ONE)
     if plan.is_own:
         return {
             "mix": mix,
             "gram": _upper(gram[:plain, :plain]),
-            "pull": sums["own pull"] * (furthest / (UNIT * ONE)),
+            "pull": _joined(*sums["own pull"].reshape(2, -1)) * (furthest / (UNIT * ONE)),
         }
     return {
         "gram": _upper(gram),
-        "pull": pull * furthest,
+        "pull": _joined(*pull) * furthest,
         "meat": _upper(sums["meat"].reshape(plain, plain) * np.square(_leverage_unit(plan) / UNIT)),
         "bins": sums["bins"] / ONE,
         "unlikely": sums["unlikely"].reshape(-1, 2, every) / (UNIT * ONE),
@@ -151,6 +151,15 @@ def _scaled(values: Shorts, factors: Floats) -> NDArray[np.float32]:
 
 def _gram(values: NDArray[np.float32]) -> Whole:
     return whole.gram(values.clip(-whole.GRAM_LIMIT, whole.GRAM_LIMIT, out=values).astype(np.int16)).ravel()
+
+
+def _in_two(terms: Floats) -> Floats:
+    """The terms, and what rounding takes from them, magnified. A light patient's may be under one step."""
+    return floats([terms, terms * ONE - rounded(terms)])
+
+
+def _joined(coarse: Floats, fine: Floats) -> Floats:
+    return coarse + fine / ONE
 
 
 def _times(values: Shorts, terms: Floats) -> Whole:

@@ -7,30 +7,36 @@ from fedeffect.disclosure.noise import Noise
 from fedeffect.disclosure.sums import protection_of
 from fedeffect.exact.linalg import matmul, matvec
 from fedeffect.exact.maths import Floats, total
-from fedeffect.exact.row_sums import ONE, PAIRS, TERMS, Whole, moments, ratio_terms, with_products
+from fedeffect.exact.row_sums import PAIRS, TERMS, Whole, moments, product_steps, ratio_terms, with_products
 from fedeffect.messages.protocol import Limits
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.plan import Measure
-from fedeffect.scoring.totals.weighted import WeightedRows
+from fedeffect.scoring.totals.steps import Steps
+from fedeffect.scoring.totals.weighted import Named, WeightedRows
 
 
 def ratio_sums(
-    rows: WeightedRows, own: tuple[Floats, Floats, Floats], modelled: tuple[Floats, Floats] | None = None
-) -> Whole:
+    kind: str,
+    measure: Measure,
+    rows: WeightedRows,
+    own: tuple[Floats, Floats, Floats],
+    modelled: tuple[Floats, Floats] | None = None,
+) -> Named:
     """From what `ratio_terms` takes, with `modelled` as its members and means. The results of blocks add up.
 
     They are the terms' sums and then their products' sums. Clusters may span blocks, so each one's terms
     follow, and the leading products are only those of a patient's rows in different clusters.
     """
     members, means = modelled or (np.zeros(len(rows.first)), np.zeros((2, len(rows.first))))
-    of_patients = moments(rows.first, rows.treated, members, means, own)
+    steps = Steps.of(measure).of_ratio(kind)
+    of_patients = moments(rows.first, rows.treated, members, means, own, steps)
     if rows.clusters is None:
-        return of_patients
-    terms = ratio_terms(rows.treated, members, means, own)
+        return {kind: of_patients}
+    terms = ratio_terms(rows.treated, members, means, own, steps)
     pairs = rows.patient * (int(rows.clusters.max(initial=0)) + 1) + rows.clusters
     within_both = with_products(_by_group(terms, np.unique(pairs, return_inverse=True)[1]))
     by_cluster = _by_group(terms, rows.clusters)
-    return np.concatenate([of_patients - within_both, by_cluster.T.astype(np.int64).ravel()])
+    return {kind: np.concatenate([of_patients - within_both, by_cluster.T.astype(np.int64).ravel()])}
 
 
 def _by_group(terms: Floats, groups: NDArray[np.integer]) -> Floats:
@@ -54,13 +60,13 @@ def _cluster_products(units: Floats, measure: Measure, limits: Limits) -> Floats
     return np.concatenate([total(units), products])
 
 
-def ratio_part(sums: Whole, centre: float, measure: Measure, limits: Limits) -> Floats:
+def ratio_part(kind: str, sums: Whole, centre: float, measure: Measure, limits: Limits) -> Floats:
     """The part's entries, from a site's `ratio_sums`."""
+    steps = Steps.of(measure).of_ratio(kind)
+    across, by_cluster = np.split(sums, [TERMS + len(PAIRS)])
+    values = across / product_steps(steps)
     if measure.plan.rows_in_cluster:
-        across, by_cluster = np.split(sums, [TERMS + len(PAIRS)])
-        values = across / ONE + _cluster_products(by_cluster.reshape(-1, TERMS).T / ONE, measure, limits)
-    else:
-        values = sums / ONE
+        values += _cluster_products(by_cluster.reshape(-1, TERMS).T / steps[:, None], measure, limits)
     products = np.zeros((TERMS, TERMS))
     for (i, j), value in zip(PAIRS, values[TERMS:], strict=True):
         products[i, j] = products[j, i] = value

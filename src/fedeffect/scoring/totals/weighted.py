@@ -20,6 +20,8 @@ from fedeffect.study.model import Estimand
 from fedeffect.support.caching import cached_property
 
 _MOST_CROSSING = 10.0
+_TINY = 2.0**-40
+"""Less than any chance of treatment or any weight, even if a handful of a billion patients are treated."""
 
 Named = dict[str, Whole]
 """Flat arrays of sums, by name."""
@@ -77,7 +79,7 @@ class WeightedRows:
 
     @classmethod
     def of(cls, block: Block, fitted: Fitted, balanced_for: Estimand) -> "WeightedRows":
-        propensity = np.clip(fitted.propensity, 1 / ONE, 1 - 1 / ONE)
+        propensity = np.clip(fitted.propensity, _TINY, 1 - _TINY)
         members = members_of(balanced_for, propensity, block.treated)
         inside = np.ones_like(block.treated)
         return cls(
@@ -160,7 +162,7 @@ class WeightedRows:
 
     def held(self, values: Floats, sizes: Floats, furthest: Floats) -> Floats:
         """The values, lowered in proportion where there is too little `room` for their sizes."""
-        if not self.has_repeats and sizes.max(initial=1 / ONE) <= min(furthest):
+        if not self.has_repeats and sizes.max(initial=_TINY) <= min(furthest):
             return values
         return values * np.minimum(self.room(sizes, furthest), 1.0)
 
@@ -245,7 +247,7 @@ class WeightedRows:
 
 @fused
 def _room(treated: Mask, sizes: Floats, furthest: Floats) -> Floats:
-    return in_own_arm(treated, furthest) / np.maximum(np.abs(sizes), 1 / ONE)
+    return in_own_arm(treated, furthest) / np.maximum(np.abs(sizes), _TINY)
 
 
 @fused
@@ -264,7 +266,7 @@ def _shifted(
     shifts: Floats,
     estimand: Estimand,
 ) -> tuple[Floats, Floats, Floats]:
-    moved = np.clip(expit(logit(propensity) + shifts), 1 / ONE, 1 - 1 / ONE)
+    moved = np.clip(expit(logit(propensity) + shifts), _TINY, 1 - _TINY)
     after, before = (
         in_own_arm(treated, _inverses(each, recording, estimand)) for each in (moved, propensity)
     )
