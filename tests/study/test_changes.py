@@ -242,7 +242,9 @@ def test_a_secondary_outcome_that_is_dropped_and_listed_again_keeps_its_time():
         study = {"treatment": "drug", "outcome": "stroke", "outcome_type": "survival", "covariates": ["z"]}
         study["follow_up"] = {"time": "days", "horizon": 90, "times": {"bleed": "days_to_bleed"}}
         study |= {"secondary_outcomes": ["bleed"], "derived": {"z": "2 * age"}}
-        study["outcomes"] = {"fall": {"outcome": "fall", "secondary_outcomes": []}}
+        study["outcomes"] = {
+            "fall": {"outcome": "fall", "secondary_outcomes": [], "follow_up": {"time": "days"}}
+        }
         variant = {"secondary_outcomes": [listed], "covariates": ["age"], "derived": {"z": ""}}
         return parse_series(study | {"variants": {"safety": variant}})[-1].study
 
@@ -265,3 +267,58 @@ def test_a_competing_events_time_goes_with_it(change, column):
     base = {"treatment": "drug", "outcome": "bled", "outcome_type": "survival", "covariates": []}
     _, variant = parse_series(base | {"follow_up": follow_up, "variants": {"other": {"follow_up": change}}})
     assert variant.study.follow_up.competing_column == column
+
+
+STROKE = {
+    "treatment": "drug",
+    "outcome": "stroke",
+    "outcome_type": "survival",
+    "covariates": ["age"],
+    "secondary_outcomes": ["bleed", "embolism"],
+    "negative_controls": ["cyst", "wart"],
+    "follow_up": {
+        "time": "to_stroke",
+        "horizon": 90,
+        "competing": "died",
+        "competing_time": "to_death",
+        "times": {"bleed": "to_bleed", "cyst": "to_cyst"},
+    },
+}
+
+
+@pytest.mark.parametrize(
+    ("outcome", "time"),
+    [
+        ("died", "to_death"),
+        ("DIED AND cause = 'heart'", "to_death"),
+        ("bleed", "to_bleed"),
+        ("embolism", "to_stroke"),
+        ("stroke AND severe", "to_stroke"),
+    ],
+)
+def test_an_event_that_becomes_the_outcome_brings_the_time_that_the_study_gives_it(outcome, time):
+    _, member = parse_series(STROKE | {"outcomes": {"other": {"outcome": outcome, "secondary_outcomes": []}}})
+    assert member.study.follow_up.time == time
+
+
+@pytest.mark.parametrize("outcome", ["fracture", "wart", "died"])
+def test_an_event_with_no_time_of_its_own_is_not_dated_by_the_main_one(outcome):
+    follow_up = {key: value for key, value in STROKE["follow_up"].items() if key != "competing_time"}
+    base, section = STROKE | {"follow_up": follow_up}, {"outcome": outcome, "negative_controls": []}
+    with pytest.raises(StudyError, match=r"has no time\. Give its column as `follow_up.time`"):
+        parse_series(base | {"outcomes": {"other": section}})
+    assert parse_series(base | {"outcomes": {"other": section | {"follow_up": {"time": "to_stroke"}}}})
+
+
+def test_one_event_cannot_have_two_times():
+    with pytest.raises(StudyError, match="date it differently"):
+        parse_study(STROKE | {"outcome": "died"})
+
+
+@pytest.mark.parametrize("kind", ["binary", "continuous"])
+def test_an_outcome_that_is_not_timed_inherits_no_event_without_its_time(kind):
+    _, member = parse_series(STROKE | {"outcomes": {"icu": {"outcome": "icu", "outcome_type": kind}}})
+    assert [each.text for each in other_outcomes(member.study)] == ["wart"]
+    assert {"secondary_outcomes without bleed, embolism", "negative_controls without cyst"} <= {
+        *member.changes
+    }

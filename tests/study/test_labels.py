@@ -41,7 +41,7 @@ def test_a_time_has_a_unit_only_if_its_column_plainly_names_one(column, unit):
 
 def test_a_label_does_not_outlive_what_it_names():
     changes = {
-        "outcomes": {"stroke": {"outcome": "stroke"}},
+        "outcomes": {"stroke": {"outcome": "stroke", "follow_up": {"time": "days_to_event"}}},
         "variants": {"other": {"treatment": "edoxaban"}},
     }
     assert [names(member.study) for member in parse_series(LABELLED | changes)] == [

@@ -76,7 +76,8 @@ def test_the_example_is_a_series_of_twelve():
 
 
 def test_each_study_stands_under_its_own_outcome():
-    outcomes, variants = {"stroke": {"outcome": "stroke"}}, {"cardiac": {"outcome": "cardiac_death"}}
+    outcomes = {"stroke": {"outcome": "stroke", "follow_up": {"time": "days"}}}
+    variants = {"cardiac": {"outcome": "cardiac_death"}}
     members = parse_series(MAIN | {"outcomes": outcomes, "variants": variants})
     assert {member.name: member.measure for member in members} == {
         "main": "Risk difference in died",
@@ -97,7 +98,7 @@ def test_a_misspelt_derived_column_is_not_dropped(section):
     main = MAIN | {"outcome": "injury", "derived": {"injury": "rise > 1"}}
     with pytest.raises(StudyError, match=r"'injruy'. Did you mean 'injury'"):
         parse_series(main | {section: {"strict": {"derived": {"injruy": "rise > 2"}}}})
-    others = {"outcomes": {"death": {"outcome": "died"}}}
+    others = {"outcomes": {"death": {"outcome": "died", "follow_up": {"time": "days"}}}}
     assert (
         len(parse_series(main | others | {"variants": {"strict": {"derived": {"injury": "rise > 2"}}}})) == 4
     )

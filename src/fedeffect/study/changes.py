@@ -61,6 +61,7 @@ def _changed(base: Document, changes: Document) -> dict[str, Any]:
                 "without the landmark, which can bring in immortal time."
             )
         study.pop("follow_up", None)
+        _part_from_timed_events(base, study, changes)
     _part_from_competing_event(base, study, changes)
     whole = convert(with_implied_keys(study), Study, StudyError)
     _check_ids_are_restated(whole, changes)
@@ -78,13 +79,57 @@ def _changed(base: Document, changes: Document) -> dict[str, Any]:
 
 def with_its_time(base: Document, changes: Document) -> Document:
     """An event that becomes the main outcome brings its own time, unless the change gives another."""
-    times = table_in(table_in(base, "follow_up"), "times")
     outcome, given = changes.get("outcome"), changes.get("follow_up", {})
     is_timed = changes.get("outcome_type", "survival") == "survival"
-    if not (times and is_timed and isinstance(outcome, str) and isinstance(given, dict)):
+    if not (is_timed and isinstance(outcome, str) and isinstance(given, dict)):
         return changes
-    own = [time for text, time in times.items() if folded_condition(text) == folded_condition(outcome)]
-    return {**changes, "follow_up": {"time": own[0], **given}} if own else changes
+    own = _time_of(base, outcome)
+    return {**changes, "follow_up": {"time": own, **given}} if own else changes
+
+
+def _time_of(base: Document, event: str) -> str | None:
+    """The column that the study names for the event's time, other than the main outcome's."""
+    follow_up = table_in(base, "follow_up")
+    for text, time in table_in(follow_up, "times").items():
+        if folded_condition(text) == folded_condition(event):
+            return str(time)
+    if follow_up.get("competing_time") and not _is_kind_of(event, base["outcome"]):
+        return follow_up["competing_time"] if _is_kind_of(event, follow_up["competing"]) else None
+    return None
+
+
+def _is_kind_of(event: str, other: str) -> bool:
+    """Whether the two conditions read a column in common."""
+    return not {*map(fold, parse_condition(event).columns())}.isdisjoint(
+        map(fold, parse_condition(other).columns())
+    )
+
+
+def _check_is_timed(base: Document, changes: Document) -> None:
+    """The main outcome's time ends at the main event, so it would misdate any other."""
+    time, outcome = table_in(base, "follow_up").get("time"), changes["outcome"]
+    is_timed = time and changes.get("outcome_type", "survival") == "survival" and isinstance(outcome, str)
+    if not is_timed or "time" in table_in(with_its_time(base, changes), "follow_up"):
+        return
+    sharing_it = map(folded_condition, base.get("secondary_outcomes", ()))
+    if not _is_kind_of(outcome, base["outcome"]) and folded_condition(outcome) not in sharing_it:
+        raise StudyError(
+            f"The outcome {outcome!r} has no time. Give its column as `follow_up.time`, which may be "
+            f'{time!r} if that dates both events. For a yes or no, write `outcome_type = "binary"`.'
+        )
+
+
+def _part_from_timed_events(base: Document, study: dict[str, Any], changes: Document) -> None:
+    """Without its time, an event would mean "ever, while followed". So another outcome inherits none."""
+    follow_up = table_in(base, "follow_up")
+    if "time" not in follow_up or fold(str(study.get("outcome"))) == fold(base["outcome"]):
+        return
+    if "secondary_outcomes" not in changes:
+        study.pop("secondary_outcomes", None)
+    if "negative_controls" not in changes:
+        timed = {*map(folded_condition, table_in(follow_up, "times"))}
+        controls = base.get("negative_controls", ())
+        study["negative_controls"] = [text for text in controls if folded_condition(text) not in timed]
 
 
 def _check_ids_are_restated(study: Study, changes: Document) -> None:
@@ -122,6 +167,7 @@ def with_outcome(base: Document, outcome: Document) -> Document:
     """The study of another outcome, which takes no part of its definition from the main one's."""
     sets = {name: _defined_anew(base, name, given) for name, given in table_in(outcome, "concepts").items()}
     changes = {"outcome": base["outcome"], **outcome}
+    _check_is_timed(base, changes)
     return _changed(base, changes | {"concepts": sets} if sets else changes)
 
 

@@ -214,6 +214,11 @@ def _check_follow_up(study: Study) -> None:
         raise StudyError("`follow_up.treatment_time` and `follow_up.landmark` need each other.")
     if follow_up.competing_time and not follow_up.competing:
         raise StudyError("`follow_up.competing_time` dates the `competing` event, so it needs one.")
+    if study.outcome == follow_up.competing and follow_up.competing_column != follow_up.time:
+        raise StudyError(
+            f"{study.outcome!r} is both the outcome and the `competing` event, but `follow_up.time` and "
+            "`competing_time` date it differently."
+        )
     if follow_up.landmark is not None and not 0 <= follow_up.landmark < follow_up.horizon:
         raise StudyError("`follow_up.landmark` must be at least 0, and before the horizon.")
     if follow_up.on_treatment:
