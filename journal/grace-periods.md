@@ -68,6 +68,23 @@ The risk difference has an outcome model to restore some of that, and the hazard
 
 The expected failure checks that share, since the bias itself is too faint for a quick test. The hazard ratio's gap from the pooled one was 0.60 ± 0.14 standard errors on seeds 0 to 7, and 0.11 ± 0.20 on twelve seeds from 80000. On 40 seeds from there, after a later change to the model of censoring, it was 0.45 ± 0.11.
 
+## Balancing once
+
+Each day's weight is the fitted 1 / (1 - p), times a correction for balance. [The corrections compounded.](bugs/grace-weights-compound.md) These are the mean gaps from the pooled analysis, in its standard errors, over the same 12 draws of each world.
+Their own errors are about 0.12, and 0.2 to 0.4 for the risk difference at 20 days.
+
+| The correction on a day with no start | 2 days: difference, hazard ratio | 6 days | 20 days |
+|---|---|---|---|
+| In full, as in 0.7.0 | 0.39, 0.32 | 0.24, 0.58 | 16.1, none |
+| None | 0.37, 0.25 | -0.08, 0.19 | 0.64, 0.41 |
+| Applied to the odds, so in proportion to p | 0.36, 0.28 | -0.09, 0.24 | 0.39, 0.48 |
+| **Its root, by the entry's days** | 0.41, 0.27 | 0.02, 0.27 | 0.23, 0.30 |
+
+The three remedies are not told apart by so few draws. We took the root because it has the least spread at 20 days (0.67, against 0.96 and 1.29), and keeps the old weights where an entry has one day.
+The other two were one line each: `1 / (1 - p)`, and `1 + p * balanced`.
+
+With six days, intervals narrowed from 1.11 to 0.92 times the pooled width. So about half of the bias that we had put down to the limit on weights (W81) was this fault. The limit still cuts the sickest controls.
+
 ## Open
 
 - A drug that is started because of the outcome, on its day, looks harmful. A check warns, and nothing corrects it.

@@ -249,3 +249,11 @@ def test_the_limit_on_weights_leaves_the_controls_their_events_after_six_days(tm
     rows = grace.hospital(np.random.default_rng(1), 100_000, care)[1].assign(site=0)
     weights = grace.cloned(rows, care)[0][0, -1, rows.event <= rows.lost.clip(upper=grace.HORIZON)]
     assert np.minimum(weights, limit).sum() > 0.98 * weights.sum()
+
+
+def test_the_weights_of_a_long_period_do_not_compound(tmp_path):
+    care = grace.CARE["grace-weeks"]._replace(sizes=(2500, 1500))
+    estimate, rows = estimated(grace.world(WORLDS["grace-weeks"], care), 0, tmp_path)
+    untreated = grace.truths(care)["clot"][0, -1]
+    risk, error = estimate.arms.control.outcome, math.sqrt(untreated * (1 - untreated) / len(rows))
+    assert risk.estimate == pytest.approx(untreated, abs=4 * error) and risk.high - risk.low < 12 * error

@@ -23,6 +23,7 @@ class Care(NamedTuple):
     starts_first: float = 0.0  # the share of patients whose days' events come after their starts
     acts_at_once: bool = True  # on those events
     answering: float = 0.0  # the chance that an event brings a start on its own day
+    keenness: float = 0.0  # added to the log odds of starting
 
 
 CARE = {
@@ -33,6 +34,7 @@ CARE = {
     "grace-same-day-harm": Care(starts_first=1.0, ratio=1.6),
     "grace-next-day": Care(starts_first=1.0, acts_at_once=False),
     "grace-week": Care(days=6),
+    "grace-weeks": Care(days=20, keenness=-2.8, at_home=0.0),
     "grace-small": Care(sizes=(150,) * 12 + (60,) * 5),
     "grace-large": Care(sizes=(40_000, 25_000, 12_000)),
     "grace-lost": Care(daily_loss=0.03),
@@ -74,7 +76,15 @@ def _lived(draw, size, care, keenness, strategy=None):
         known = min(max(day - 1, 0), care.days - 1)
         risk = 0.5 * frailty + 0.8 * (shock <= known) + 0.3 * lactate[known]
         lots, early = draw.random((4, size)), 1 + 3 * (day <= 3)
-        odds = keenness - 0.6 - 0.15 * min(day, 3) + risk + care.at_home * (stay < day) + 2 * (event < day)
+        odds = (
+            keenness
+            + care.keenness
+            - 0.6
+            - 0.15 * min(day, 3)
+            + risk
+            + care.at_home * (stay < day)
+            + 2 * (event < day)
+        )
         starts = lots[2] < expit(odds - 0.3 * (care.days > 2) * (1 + (day > 0)))
         if strategy is not None:
             starts = (starts | (day == care.days)) & bool(strategy)

@@ -13,7 +13,7 @@ from fedeffect.designs.grace.early import Early, early_outcomes
 from fedeffect.designs.grace.rows import Copies
 from fedeffect.designs.grace.section import Grace
 from fedeffect.designs.grace.sums import EARLY_TIES, SHAPES, WEIGHTS, Findings, Order
-from fedeffect.exact.maths import Floats, floats
+from fedeffect.exact.maths import Floats, exp, floats, log
 from fedeffect.exact.message import Message
 from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
 from fedeffect.learner.interface import Fitted, in_own_arm
@@ -170,7 +170,7 @@ class Score(score.Score):
         start on any of its days; and that of a start on the last of them."""
         cohort, models = self.learning(request)
         view = cast(Copies, cohort.view)
-        last = view.choices().last
+        last, usual = view.choices().last, SharedModels.of(request).treated_share
         found = np.ones((4, len(last)), np.float32)
 
         def of_block(start: int, stop: int, fitted: Fitted) -> None:
@@ -178,8 +178,9 @@ class Score(score.Score):
             rows = cohort.table_rows(start, stop)
             entries, starts, days = view.entries[rows], view.treated[rows], view.days[rows]
             coarse = fitted.weights - np.where(starts, 1.0, -1.0) * fitted.refinement
-            factors = floats([fitted.weights, coarse, 1 - fitted.described])
             firsts = np.flatnonzero(np.diff(entries, prepend=-1))
+            waiting = _balanced_once(fitted.weights, held_propensity(fitted.propensity, usual), firsts)
+            factors = floats([np.where(starts, fitted.weights, waiting), coarse, 1 - fitted.described])
             products = np.multiply.reduceat(factors, firsts, axis=1)
             found[:_LAST_CHANCE, entries[firsts]] = products.clip(1 / _HEAVIEST, _HEAVIEST)
             found[:_CHANCE, entries[starts]] = factors[:_CHANCE, starts]
@@ -197,6 +198,16 @@ def _with_settled(
     places = np.minimum(early.searchsorted(entries), len(early) - 1)
     theirs = np.minimum(in_own_arm(treated, weights[:, places]), _HEAVIEST)
     return np.where((early[places] == entries) & ~np.isnan(theirs), theirs, usual)
+
+
+def _balanced_once(balanced: Floats, chances: Floats, firsts: Places) -> Floats:
+    """The weight of each day with no start. `firsts` are the places at which entries' days begin.
+
+    Balancing corrects all of an entry's days much alike, so each day takes only its share of the correction.
+    """
+    days = np.diff(firsts, append=len(chances))
+    correction = np.maximum(balanced * (1 - chances), 1 / _HEAVIEST)
+    return exp(log(correction) / days.repeat(days)) / (1 - chances)
 
 
 def _days(request: Message) -> int:
