@@ -79,7 +79,8 @@ def test_one_patient_changes_the_pairs_by_at_most_one_other(digits):
 
 def test_equal_scores_do_not_cross_an_edge_together():
     _, treated, order = scored(500)
-    shares = sets.stratified(np.zeros(500), treated, order, np.ones(500, bool), 5)
+    strata = sets.stratified(np.zeros(500), order, everyone := np.ones(500, bool), 5)
+    shares, _ = sets.weighted_strata(strata, treated, everyone, np.full(500, 0.3), "ate")
     assert shares.tolist() == treated.reshape(5, 100).mean(axis=1).repeat(100).tolist()
 
 

@@ -6,7 +6,7 @@ import pytest
 from fedeffect.exact.random import Stream
 from fedeffect.local.inprocess import run_study
 from fedeffect.study.parse import parse_study
-from tests.worlds.wards import known, tables
+from tests.worlds.wards import redrawn, tables
 
 STUDY = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "covariates": ["ward"]}
 
@@ -23,8 +23,9 @@ def hospital(at, rows=3000):
     }
 
 
-@pytest.mark.parametrize("design", [{}, pytest.param({"matching": {"strata": 10}}, marks=known("W90"))])
+@pytest.mark.parametrize("design", [{}, {"matching": {"strata": 10}}, {"matching": {"ratio": 1}}])
 def test_wards_that_are_named_alike_at_each_hospital_are_adjusted_for(design):
     sites = tables({f"h{at}": hospital(at) for at in range(3)})
-    effect = run_study(parse_study(STUDY | design), sites).estimate.effect
-    assert abs(effect.estimate) < 0.03  # unadjusted it is 0.075, and its error is 0.01
+    runs = (run_study(parse_study(STUDY | design), sites, **redrawn(draw)) for draw in range(7))
+    effect = np.mean([run.estimate.effect.estimate for run in runs])
+    assert abs(effect) < 0.03  # unadjusted it is 0.075, and stratified by the true wards 0.01

@@ -15,7 +15,7 @@ from tests.end_to_end.network import PATIENCE_S, Network, fedeffect
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.glob("homes/*.tar.xz"))
-SAME_PROTOCOL = {"0.7.0", "0.7.0-omop"}
+SAME_PROTOCOL = set()
 """Only these homes' published studies still take a late site's answer."""
 
 

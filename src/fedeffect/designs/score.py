@@ -13,6 +13,7 @@ from fedeffect.exact.maths import Floats
 from fedeffect.exact.message import Message
 from fedeffect.exact.random import Keys
 from fedeffect.learner.interface import Fitted, SiteFit
+from fedeffect.messages.protocol import Limits
 from fedeffect.messages.sums import Vector
 from fedeffect.scoring.totals.site_sums import Rescoring
 from fedeffect.study.model import Question
@@ -62,9 +63,12 @@ class Reweighted:
 
 
 class Score:
-    def __init__(self, site: str, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> None:
+    def __init__(
+        self, site: str, limits: Limits, cohort: SiteRows, fitting: Fitting, learning: Fitting
+    ) -> None:
         """`learning` is as `fitting`, for the rows from which the models were learned."""
-        self.site, self.cohort, self.fitting, self.learning = site, cohort, fitting, learning
+        self.site, self.limits = site, limits
+        self.cohort, self.fitting, self.learning = cohort, fitting, learning
 
     def census_parts(self, request: Message) -> dict[str, Floats]:
         """Its own, among those of `Sums.census_parts`."""
@@ -92,5 +96,7 @@ class Score:
         return {}
 
 
-def score_of(question: Question, site: str, cohort: SiteRows, fitting: Fitting, learning: Fitting) -> Score:
-    return part_of(question.design.folder, Score)(site, cohort, fitting, learning)
+def score_of(
+    question: Question, site: str, limits: Limits, cohort: SiteRows, fitting: Fitting, learning: Fitting
+) -> Score:
+    return part_of(question.design.folder, Score)(site, limits, cohort, fitting, learning)

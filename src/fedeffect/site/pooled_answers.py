@@ -96,14 +96,17 @@ class _Rows(WithOtherOutcomes):
     """Those that this answer has made, with their predictions."""
 
     def read(self, start: int, stop: int) -> ModelRows:
-        rows = self.learned_from.read(start, stop)
+        return self._with_indicators(self.learned_from, start, stop)
+
+    def as_shared(self, start: int, stop: int) -> ModelRows:
+        return self._with_indicators(self.shared, start, stop)
+
+    def _with_indicators(self, cohort: Cohort, start: int, stop: int) -> ModelRows:
+        rows = cohort.read(start, stop)
         if not self.indicators:
             return rows
         inside = self.encoded.block(start, stop, ()).subgroups[list(self.indicators)]
         return dataclasses.replace(rows, codes=np.vstack([inside, rows.codes]))
-
-    def as_shared(self, start: int, stop: int) -> ModelRows:
-        return self.shared.read(start, stop)
 
     def table_rows(self, start: int, stop: int) -> Places:
         return self.encoded.table_rows(start, stop)
@@ -138,6 +141,7 @@ def answer(
         design = score_of(
             header.question,
             site,
+            limits,
             cohort,
             partial(_under, cohort=cohort),
             lambda its: _under(its, rows_to("learn")),

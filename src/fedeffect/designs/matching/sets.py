@@ -1,34 +1,64 @@
-"""Puts rows in matched sets or in strata. Each gives, for every row, the share of its set that is treated."""
+"""Puts rows in matched sets or in strata."""
 
 import math
 from collections.abc import Callable
 
 import numpy as np
 
-from fedeffect.exact.maths import Floats
+from fedeffect.cohort.rows import Places
+from fedeffect.exact.maths import Floats, exp, floats, log
 from fedeffect.exact.random import Keys
+from fedeffect.messages.learner.regressions import tilt
 from fedeffect.study.conditions import Mask
+from fedeffect.study.model import Estimand
 
 _CHECK_EVERY = 1 << 16  # treated patients
+_LEAST_CHANCE = 0.01
 
 
-def stratified(scores: Floats, treated: Mask, order: Keys, counts: Mask, strata: int) -> Floats:
-    """Only the rows that `counts` set the edges and the shares.
+def stratified(scores: Floats, order: Keys, counts: Mask, strata: int) -> Places:
+    """Each row's stratum. Only the rows that `counts` set the edges.
 
     Equal scores are split by `order`, since otherwise one patient could move all of them across an edge.
     """
     ranked = np.lexsort((order, scores))
-    ranks = np.empty(len(scores), np.int64)
+    ranks = np.empty(len(scores), np.intp)
     ranks[ranked] = np.cumsum(counts[ranked]) - counts[ranked]
-    stratum = np.minimum(ranks * strata // max(int(counts.sum()), 1), strata - 1)
-    sizes, in_arm = (np.bincount(stratum[among], minlength=strata) for among in (counts, counts & treated))
-    return (in_arm / np.maximum(sizes, 1))[stratum]
+    return np.minimum(ranks * strata // max(int(counts.sum()), 1), strata - 1)
+
+
+def weighted_strata(
+    strata: Places, treated: Mask, counts: Mask, chances: Floats, estimand: Estimand
+) -> tuple[Floats, Floats]:
+    """The share of each row's stratum that is treated, and the row's weight.
+
+    A small stratum may lack an arm by chance. So those that have it stand for those that do not, by the
+    inverse of the chance of having it. In a large stratum that chance is 1.
+    """
+
+    def by_stratum(values: Floats | Mask) -> Floats:
+        return floats(np.bincount(strata, values * counts))[strata]
+
+    sizes = np.maximum(by_stratum(counts), 1.0)
+    none_treated, all_treated = (exp(by_stratum(log(each))) for each in (1 - chances, chances))
+    having = np.ones((2, len(strata)))
+    shares, least = by_stratum(treated) / sizes, np.minimum(1 / sizes, 0.5)
+    if estimand == "ate":
+        having -= all_treated, none_treated
+        shares = shares.clip(least, 1 - least)
+    elif estimand == "att":  # the controls stand for the treated, who are most where controls are lacking
+        having[0] -= all_treated * sizes / np.maximum(by_stratum(chances), _LEAST_CHANCE)
+        shares = np.minimum(shares, 1 - least)
+    in_arm = np.maximum(np.where(treated, by_stratum(treated), by_stratum(~treated)), 1.0)
+    own = in_arm / sizes * np.maximum(np.where(treated, having[1], having[0]), _LEAST_CHANCE)
+    return shares, tilt(by_stratum(treated) / sizes, estimand) / own
 
 
 def matched(
     scores: Floats, treated: Mask, order: Keys, ratio: int, caliper: float, checkpoint: Callable[[], None]
 ) -> Floats:
-    """Greedy matching without replacement, as MatchIt does it. An unmatched row gets NaN.
+    """Greedy matching without replacement, as MatchIt does it. Gives the share of each row's set that is
+    treated, or NaN if it is in none.
 
     In `order`, each treated row takes its nearest free control within the caliper. Then each takes a second,
     and so on.
