@@ -1,6 +1,6 @@
 # An outcome of a series took another event's time
 
-**Found by** a tester, with `series_dates_death_by_the_stroke`.
+**Found by** a tester, with `series_dates_death_by_the_stroke`, and another with `series_outcome_borrows_the_main_time`.
 
 **How it showed.** `[outcomes.death]` was dated by the stroke's column, though `competing_time` named its own: -187 deaths per 1,000 for a true 0.
 

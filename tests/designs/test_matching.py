@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from msgspec import structs
+from scipy.special import expit
 
 from benchmarks.accuracy.designs import matching, matchit, reference
 from benchmarks.accuracy.designs.worlds import WORLDS, estimated
@@ -300,3 +301,43 @@ def test_like_hospitals_with_no_identifiers_do_not_all_pick_the_same_controls():
         effect = run_study(parse_study(study | {"features": 4, "matching": {}}), tables).estimate.effect
         errors.append((effect.estimate + 0.1) / ((effect.high - effect.low) / 3.92))
     assert np.square(errors).sum() < 14  # chi-squared passes it once in 350
+
+
+def flat_study(covariates, **keys):
+    study = {"treatment": "treated", "outcome": "died", "outcome_type": "binary", "covariates": covariates}
+    return parse_study(study | {"features": 4} | keys)
+
+
+@pytest.mark.parametrize("section", [{"ratio": 1}, {"strata": 10}], ids=str)
+def test_a_subgroup_that_is_prescribed_for_otherwise_is_matched_on_its_own_score(section):
+    draw, rows = np.random.default_rng(0), 20_000
+    older, frail = draw.normal(size=rows), draw.random(rows) < 0.3
+    treated, died = draw.random((2, rows)) < expit([older * ~frail - 1, older - 1.5])
+    table = MemoryTable.of({"age": 65 + 12 * older, "frail": frail, "treated": treated, "died": died})
+    study = flat_study(["age"], subgroups={"frail": "frail"}, matching=section)
+    found = run_study(study, {"site": table}).estimate.subgroups["frail"]
+    assert abs(found.estimate) < 0.05 and found.high - found.low < 0.09  # its error is 0.015
+
+
+@pytest.mark.parametrize("estimand", ["ate", "att"])
+@pytest.mark.parametrize("chance", [0.03, 0.3, 0.9])
+@pytest.mark.parametrize("size", [2, 5, 20, 200])
+def test_each_arm_stands_for_the_population_however_often_a_stratum_lacks_it(size, chance, estimand):
+    rows = 400_000
+    treated, everyone = np.random.default_rng(size).random(rows) < chance, np.ones(rows, bool)
+    given = np.arange(rows) // size, treated, everyone, np.full(rows, chance)
+    _, weights = sets.weighted_strata(*given, estimand)
+    population = rows if estimand == "ate" else treated.sum()
+    assert [weights[~treated].sum(), weights[treated].sum()] == pytest.approx([population] * 2, rel=0.03)
+
+
+def test_strata_that_often_lack_an_arm_state_their_true_error():
+    draw, harms, tables = np.random.default_rng(0), [f"harm_{at}" for at in range(150)], {}
+    for site in range(12):
+        severity = draw.normal(size=200)
+        columns = {name: draw.random(200) < 0.1 + 0.4 * expit(severity) for name in ("died", *harms)}
+        treated = draw.random(200) < expit(0.7 * severity - 3)
+        tables[f"site_{site}"] = MemoryTable.of(columns | {"severity": severity, "treated": treated})
+    study = flat_study(["severity"], secondary_outcomes=harms, matching={"strata": 10})
+    effects = [each.effect for each in run_study(study, tables).estimate.secondary_outcomes.values()]
+    assert np.mean([each.low < 0 < each.high for each in effects]) > 0.89

@@ -15,8 +15,6 @@ from tests.end_to_end.network import PATIENCE_S, Network, fedeffect
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.glob("homes/*.tar.xz"))
-SAME_PROTOCOL = set()
-"""Only these homes' published studies still take a late site's answer."""
 
 
 def unpacked(release, folder):
@@ -30,7 +28,7 @@ def unpacked(release, folder):
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_stored_versions_stand_and_unfinished_studies_finish(release, tmp_path):
-    is_older, studies = release not in SAME_PROTOCOL, unpacked(release, tmp_path)
+    studies = unpacked(release, tmp_path)
 
     def audited(study, version):
         client.export(study, bundle := tmp_path / f"{study}-{version}.zip", version=version)
@@ -46,9 +44,9 @@ def test_stored_versions_stand_and_unfinished_studies_finish(release, tmp_path):
             result = client.wait(study, after=1, timeout_s=PATIENCE_S, progress=False)
             assert (result.state, result.status.closed) == ("published", True), (title, result.status)
             absent = [site.status for site in result.estimate.sites if not site.summary]
-            assert absent == ["absent"] * (title == "late" and is_older), (title, result.estimate.sites)
+            assert absent == ["absent"] * (title == "late"), (title, result.estimate.sites)
             assert audited(study, result.publication.version) == result.publication.digest
-            assert result.publication.version == 1 + (title == "late" and not is_older)
+            assert result.publication.version == 1
             if before["digest"]:
                 assert audited(study, 1) == before["digest"]
             effects.append(result.estimate.effect)

@@ -77,7 +77,7 @@ def test_the_example_is_a_series_of_twelve():
 
 def test_each_study_stands_under_its_own_outcome():
     outcomes = {"stroke": {"outcome": "stroke", "follow_up": {"time": "days"}}}
-    variants = {"cardiac": {"outcome": "cardiac_death"}}
+    variants = {"cardiac": {"outcome": "cardiac_death", "follow_up": {"time": "days"}}}
     members = parse_series(MAIN | {"outcomes": outcomes, "variants": variants})
     assert {member.name: member.measure for member in members} == {
         "main": "Risk difference in died",

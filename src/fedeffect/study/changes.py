@@ -51,6 +51,7 @@ def _without_stale_bounds(study: Document, changes: Document) -> Document:
 
 def _changed(base: Document, changes: Document) -> dict[str, Any]:
     changes = with_its_time(base, changes)
+    _check_is_timed(base, changes)
     edits = {key: value for key, value in changes.items() if key in Edits.__struct_fields__}
     study = _merged(base, {key: value for key, value in changes.items() if key not in edits}, _STUDY)
     if changes.get("outcome_type", "survival") != "survival" and "follow_up" not in changes:
@@ -107,9 +108,9 @@ def _is_kind_of(event: str, other: str) -> bool:
 
 def _check_is_timed(base: Document, changes: Document) -> None:
     """The main outcome's time ends at the main event, so it would misdate any other."""
-    time, outcome = table_in(base, "follow_up").get("time"), changes["outcome"]
-    is_timed = time and changes.get("outcome_type", "survival") == "survival" and isinstance(outcome, str)
-    if not is_timed or "time" in table_in(with_its_time(base, changes), "follow_up"):
+    time, outcome = table_in(base, "follow_up").get("time"), changes.get("outcome")
+    is_timed = time and changes.get("outcome_type", "survival") == "survival"
+    if not (is_timed and isinstance(outcome, str)) or "time" in table_in(changes, "follow_up"):
         return
     sharing_it = map(folded_condition, base.get("secondary_outcomes", ()))
     if not _is_kind_of(outcome, base["outcome"]) and folded_condition(outcome) not in sharing_it:
@@ -167,7 +168,6 @@ def with_outcome(base: Document, outcome: Document) -> Document:
     """The study of another outcome, which takes no part of its definition from the main one's."""
     sets = {name: _defined_anew(base, name, given) for name, given in table_in(outcome, "concepts").items()}
     changes = {"outcome": base["outcome"], **outcome}
-    _check_is_timed(base, changes)
     return _changed(base, changes | {"concepts": sets} if sets else changes)
 
 
