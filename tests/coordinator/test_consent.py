@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from fedeffect.coordinator.services.denied import Denied
+from fedeffect.wire import site_api
 from fedeffect.wire.decisions import REJECTED, Decision, Exchange, rejection
 from tests.coordinator.scheduling.test_coverage import FIVE, LENIENT
 
@@ -77,3 +78,17 @@ def test_a_coordinator_is_sick_while_its_home_cannot_keep_a_decision(simulated):
         assert "No space" in (await sick())["a"] and not deciding.done()
         del home.keep
         assert not await sick() and deciding.done()
+
+
+def test_a_site_that_rejects_after_answering_is_told_of_no_refusal(simulated):
+    @simulated
+    async def _(net):
+        await net.start(FIVE)
+        net.sites["s5"].stop()
+        study = await net.analyst.submit("k", coverage=LENIENT | {"wait_s": 1000})
+        await asyncio.sleep(20)
+        await decide(net, "s1", rejection(study))
+        net.sites["s5"].start()
+        await net.analyst.until(study)
+        received = await net.analyst.call(lambda c: c.sites.received("s1", site_api.Enquiry()))
+        assert [each.note for each in received.answers if not each.summary] == []

@@ -11,7 +11,7 @@ from fedeffect.coordinator.state import records
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import api, site_api
 from fedeffect.wire.decisions import Exchange, Size
-from tests.coordinator.toy import COLUMNS, Caller
+from tests.coordinator.toy import COLUMNS, Analyst, Caller, ToySite
 from tests.simulation.test_decisions import begin, restore, restore_on
 from tests.simulation.world import simulate
 from tests.worlds.wards import study
@@ -21,14 +21,18 @@ def coordinator_of(world):
     return world.pick().run.coordinator
 
 
+def roster_of(world):
+    return coordinator_of(world).components.ledger_cache.roster
+
+
 async def exchange(world, site, **fields):
     said = Exchange(place=site, node=f"{site}.1", **fields)
     return await Caller(world, site).call(lambda c: c.sites.decisions.exchange(site, said), 5)
 
 
-async def register(world, site, rows):
+async def register(world, site, rows, lease=None):
     offer = site_api.Registration(rows=rows, most_rows=rows, columns=COLUMNS, protocol=api.PROTOCOL)
-    return (await Caller(world, site).call(lambda c: c.sites.register(site, offer), 5)).entry
+    return (await Caller(world, site).call(lambda c: c.sites.register(site, offer, lease), 5)).entry
 
 
 @pytest.mark.parametrize("told_by", ["the homes", "the site"])
@@ -45,7 +49,7 @@ def test_a_table_that_grew_after_the_backup_counts_at_its_new_size(told_by):
         if told_by == "the site":
             await exchange(world, "grown", registered=Size(rows=6000, most_rows=6000))
             await asyncio.sleep(1)
-        roster, question = coordinator_of(world).components.ledger_cache.roster, study().question()
+        roster, question = roster_of(world), study().question()
         participants = roster.chosen_by(question).participants
         assert roster.bounding(question, ["grown"], participants, {})()["grown"].rows == 6000
 
@@ -68,7 +72,7 @@ def test_a_site_is_asked_to_register_again(event):
                 records.site_key("north", 1), records.encode(old)
             )
         await asyncio.sleep(3)
-        entry = coordinator_of(world).components.ledger_cache.roster.entry("north")
+        entry = roster_of(world).entry("north")
         assert entry.is_stale and (event == "upgrade" or entry != given)
         assert event == "restore" or not (await register(world, "north", 300)).is_stale
 
@@ -99,7 +103,7 @@ def test_a_hospital_that_only_the_witnesses_had_heard_of_is_listed(monkeypatch, 
         assert not coordinator_of(world).restores.may_serve()
         await Caller(world, "operator").call(lambda c: c.restores.confirm(["lost"]), 5)
         await asyncio.sleep(2)
-        assert "lost" in coordinator_of(world).components.ledger_cache.roster.members()
+        assert "lost" in roster_of(world).members()
 
     simulate(scenario, 0, sizes=(3,))
 
@@ -119,5 +123,42 @@ def test_an_authority_that_lacks_a_site_does_not_overrule_the_witnesses_unasked(
         await Caller(world, "operator").call(lambda c: c.restores.confirm(accepts_loss=True), 5)
         await asyncio.sleep(2)
         assert coordinator_of(world).restores.may_serve()
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize("fate", ["returned", "returned, and is removed", "stayed out"])
+def test_studies_wait_for_a_hospital_whose_return_a_restore_has_lost(fate):
+    async def scenario(world):
+        await begin(world)
+        operator, analyst, other = (
+            Caller(world, "operator"),
+            Analyst(world, "ann"),
+            ToySite(world, "other", 300),
+        )
+        lease = str((await exchange(world, "back")).lease)
+        await register(world, "back", 4000, lease)
+        await operator.call(lambda c: c.sites.decisions.remove("back"), 5)
+        await asyncio.sleep(2)
+        backup, homes = world.pick().image(), {name: home.read() for name, home in world.homes.items()}
+        if fate == "stayed out":
+            await register(world, "later", 300)
+        else:
+            await register(world, "back", 4000, str((await exchange(world, "back")).lease))
+        await asyncio.sleep(12)
+        await restore_on(world, backup, homes)
+        await asyncio.sleep(15)
+        await operator.call(lambda c: c.restores.confirm(), 5)
+        await other.register()
+        other.start()
+        study = await analyst.submit(
+            "k", sites={"exclude": [name for name in roster_of(world).members() if name != "other"]}
+        )
+        await asyncio.sleep(20)
+        assert (await analyst.status(study)).waiting_for == ("back",) * (fate != "stayed out")
+        if "removed" in fate:
+            await operator.call(lambda c: c.sites.decisions.remove("back"), 5)
+            assert (await analyst.until(study)).state == "failed"
+            assert not roster_of(world).may_be_back
 
     simulate(scenario, 0, sizes=(3,))

@@ -54,6 +54,8 @@ log = logging.getLogger(__name__)
 MAX_WORKERS = 7  # by default: the cores of an 8-core machine, less one for the event loop
 LOOP_THREADS = 12  # for what the event loop hands off; Python's own number for eight cores
 TRIM_EVERY_S = 10.0  # a judgement
+MAX_URL_BYTES = 256 << 10
+"""A large summary's envelopes are in its URL: up to 8 KiB with seven coordinators, and more with more."""
 DRAIN_S = 0.1
 """How long a stop waits for calls in hand. It is short, since long polls would not end, and any call that is
 cut off is made again."""
@@ -201,7 +203,13 @@ async def _listen(
     authoriser.add(handlers.reads(), sync_first=False)
     authoriser.add({routes.STREAM: partial(handlers.stream, authoriser)}, sync_first=False)
     authoriser.add(Pages(coordinator, results, documents).handlers(), sync_first=False)
-    runner = draining_runner(authoriser.finish(), DRAIN_S, auto_decompress=False, keepalive_timeout=SILENCE_S)
+    runner = draining_runner(
+        authoriser.finish(),
+        DRAIN_S,
+        auto_decompress=False,
+        keepalive_timeout=SILENCE_S,
+        max_line_size=MAX_URL_BYTES,
+    )
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
     server = runner.server

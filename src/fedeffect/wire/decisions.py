@@ -48,6 +48,8 @@ A machine cannot read a log with a kind that it does not know, so a new one woul
 
 RESTORE = "restore/"
 """The name of a doubt that the coordinators raised begins with this."""
+MAY_BE_BACK = "/back"
+"""It ends with this if the site was out in the backup, and the restore may have lost its return."""
 
 UNWITNESSED = (
     "the restore may have lost a revocation or a site; unless the coordinators' machines stayed on and a "
@@ -176,8 +178,9 @@ class Tally(Wire, frozen=True):
     """How many `decisions` of all hospitals, `revocations` and `sites` the network had in an `era`.
 
     A node keeps the last one in its memory alone, which no restore of a disk can put back. So it can tell a
-    restored network whether the coordinators' homes went back in time too. `names` is a digest of the sites'.
-    A node of an earlier release may repeat neither that nor their number.
+    restored network whether the coordinators' homes went back in time too. `names` is a digest of the sites',
+    and `out` of those that have withdrawn or been removed. A node of an earlier release repeats neither, and
+    perhaps not their number.
     """
 
     era: Annotated[str, Meta(pattern=r"^[^/]{1,64}$")]
@@ -185,6 +188,7 @@ class Tally(Wire, frozen=True):
     revocations: Count
     sites: Count | msgspec.UnsetType = msgspec.UNSET
     names: Annotated[str, Meta(max_length=64)] = ""
+    out: Annotated[str, Meta(max_length=64)] = ""
 
 
 def place_of(node: str) -> str:

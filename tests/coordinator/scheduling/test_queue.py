@@ -274,3 +274,22 @@ def test_places_go_to_the_analyst_with_the_fewest():
     assert admit(queued, ["ann"], places=4) == ["b1", "c1", "a1"]
     assert admit(queued, ["ann", "ann"], places=2) == ["b1", "c1"]
     assert admit(queued, ["x", "y", "z", "w"], places=2) == []
+
+
+def test_a_backlog_keeps_no_other_analyst_queued_after_the_coordinator_restarts(simulated):
+    @simulated(replicas=1)
+    async def _(net):
+        await net.start(TWO | {"s3": {"rows": 5000}}, EarlyRoundsFirst, running_studies=2)
+        net.sites["s3"].stop()
+        for seed in range(40):
+            await net.analyst.submit(f"k{seed}", seed=seed)
+        await asyncio.sleep(30)
+        for machine in net.world.machines.values():
+            machine.crash()
+        net.sites["s3"].start()
+        net.world.boot_all()
+        await net.world.all_serving(10)
+        await asyncio.sleep(3)
+        study = await (bob := Analyst(net.world, "bob")).submit("k")
+        await bob.until(study, lambda status: not status.progress or status.progress.step != "queued")
+        assert len((await listed(net.analyst, state="published", owner="ann")).studies) < 8

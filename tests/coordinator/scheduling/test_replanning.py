@@ -221,3 +221,24 @@ def test_the_planner_is_told_of_a_site_that_declined_a_round(simulated, monkeypa
         )
         assert (await net.analyst.until(await net.analyst.submit("k"))).missed_planning == ("s5",)
         assert (unheard, in_vain) == ({"s5"}, {"profile": {"s5"}, "map": set(), "fit": {"s5"}})
+
+
+def test_a_site_that_misses_a_round_of_the_plan_made_for_it_is_still_scored(simulated):
+    @simulated
+    async def _(net):
+        unforeseen = site_api.Refusal(status="not_estimable", reason=f"It has other wards. {UNFORESEEN}.")
+        await net.start(FIVE | {"s3": {"rows": 100, "refusal": unforeseen}})
+        (site := net.sites["s3"]).stop()
+        study = await net.analyst.submit("k", coverage={"min_patient_share": 0.5, "wait_s": 1000})
+        await waiting_in_score(net, study, "s3")
+        site.start()
+        while not site.answered:
+            await asyncio.sleep(0.001)
+        site.refusal = None
+        while site.answered[-1] != (study, "profile"):
+            await asyncio.sleep(0.001)
+        site.stop()
+        await asyncio.sleep(30)
+        site.start()
+        await net.analyst.until(study, lambda status: status.closed)
+        assert "s3" in (await net.analyst.result(study))["summaries"]

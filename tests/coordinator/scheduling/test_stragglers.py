@@ -278,3 +278,13 @@ def test_only_score_itself_counts_against_a_site_that_answered_the_round_before(
     for at, (computed_s, awaited) in enumerate([(3, {"x"}), (3.5, set())]):
         presence.merge({"x": (0.0, Workload({"s/2": computed_s}))}, at)
         assert stragglers.awaited(["x"], lambda _: True, presence, at) == awaited
+
+
+def test_a_dry_run_counts_a_large_site_that_is_working_on_it(simulated):
+    @simulated
+    async def _(net):
+        small = {f"s{number}": {"rows": 1000} for number in range(1, 10)}
+        await net.start(small | {"large": {"rows": 2000, "took_s": 45}})
+        study = await net.analyst.submit("k", dry_run=True, coverage={"min_patient_share": 0.8})
+        await net.analyst.until(study)
+        assert net.sites["large"].answered

@@ -39,7 +39,7 @@ from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.ledger import Unavailable
 from fedeffect.ledger.tasks import SharedRun
 from fedeffect.ledger.timeline import FIRST_ERA
-from fedeffect.wire.decisions import RESTORE, UNWITNESSED, Decision, Exchange, Size, Tally, names
+from fedeffect.wire.decisions import MAY_BE_BACK, RESTORE, UNWITNESSED, Decision, Exchange, Size, Tally, names
 
 # All are judgements.
 LOOK_S, RETRY_S = 0.5, 0.1
@@ -92,6 +92,8 @@ class _Restored(msgspec.Struct, frozen=True):
     coordinators: tuple[str, ...] = ()
     sites: tuple[str, ...] | None = None
     """All that had exchanged their logs. Releases up to 0.7.0 did not keep them."""
+    out: tuple[str, ...] = ()
+    """Those that had withdrawn or been removed."""
 
     def is_behind(self, tally: Tally) -> bool:
         return tally.decisions > self.decisions if tally.era == self.eras[-1] else tally.era not in self.eras
@@ -121,8 +123,8 @@ class Restores:
         self._era, self._settled_at = "", 0.0
         self._restored: _Restored | None = None
         self._read = _Evidence()
-        self._named = 0, ""
-        """How many sites have exchanged their logs, and a digest of their names."""
+        self._digests_as_of: object = None
+        self._digests = "", ""
         self._reviewed: object = None
         self._review = SharedRun(self._ledger.mesh.tasks, self._review_doubts)
         self.has_settled = asyncio.Event()
@@ -134,6 +136,7 @@ class Restores:
                     await self._settle()
                 self._remember()
                 await self._list_enrolled()
+                await self._doubt_departures()
                 await self._review()
                 await self._keeper.save()
                 await asyncio.sleep(LOOK_S)
@@ -156,14 +159,16 @@ class Restores:
         """None while revocations may be missing, so that the sites keep the tallies that would show it."""
         self.require_settled()
         revocations, sites = len(self._roster.revoked), len(self._roster.machines)
-        if self._named[0] != sites:
-            self._named = sites, _digest_of(self._roster.machines)
+        if self._digests_as_of != (case := (len(self._roster.decisions), len(self._roster.withdrawn))):
+            self._digests_as_of = case
+            self._digests = _digest_of(self._roster.machines), _digest_of(self._roster.withdrawn)
         tally = Tally(
             era=self._era,
             decisions=self._keeper.saved,
             revocations=revocations,
             sites=sites,
-            names=self._named[1],
+            names=self._digests[0],
+            out=self._digests[1],
         )
         return tally if self._restored is None or self._evidence().is_whole else None
 
@@ -201,6 +206,8 @@ class Restores:
         for key, value in news.items():
             if self._ledger_cache.view.get(key) is None:
                 await self._write(key, value)
+        if site in self._roster.may_be_back and self._roster.log(site).entries.keys() >= {*exchange.holds}:
+            await self.settle_departure(site)
         if self._restored and (exchange.watched or site in self._roster.unconfirmed):
             await self._review()
 
@@ -217,7 +224,17 @@ class Restores:
                     raise Denied(409, SITE_MISSING)
                 await self._write(self._key(f"accepted/{self._evidence().sites}"))
         await self._list_enrolled()
+        await self._doubt_departures()
         await self._write(self._key(f"confirmed/{heard}"))
+
+    async def settle_departure(self, site: str) -> None:
+        """The hospital has shown its log, or the operator has said that it is out."""
+        doubts = {*self._roster.doubts_of_return(site)}
+        if self._restored and site in self._restored.out:  # a witness may yet raise one
+            doubts.add(RESTORE + self._era + MAY_BE_BACK)
+        await self._keeper.enter(
+            site, (Decision(kind="return", name=f"return/{name}", ends=(name,)) for name in sorted(doubts))
+        )
 
     async def remember(self) -> None:
         """A revocation's receipt waits for this."""
@@ -263,6 +280,7 @@ class Restores:
             forgotten,
             self._ledger.mesh.voters,
             tuple(sorted(roster.machines)),
+            tuple(sorted(roster.withdrawn)),
         )
         return await self._write(records.RESTORED + era, msgspec.json.encode(restored))
 
@@ -275,6 +293,17 @@ class Restores:
         """Unless the witnesses show that none is missing. One that calls late may overturn that."""
         if self._restored and not self._evidence().lists_every_site:
             await self._list(self._enrolled())
+
+    async def _doubt_departures(self) -> None:
+        """If a witness knew of decisions that are lost, and of others being out, any may have returned."""
+        if restored := self._restored:
+            later = filter(restored.is_behind, self._evidence().tallies)
+            if restored.out and any(each.out != _digest_of(restored.out) for each in later):
+                shown = self._key("shown/")
+                unheard = {
+                    site for site in restored.out if not self._ledger_cache.view.count(f"{shown}{site}/")
+                }
+                await self._doubt(RESTORE + self._era + MAY_BE_BACK, unheard)
 
     def _enrolled(self) -> set[str]:
         lists = (value for _, value in self._ledger_cache.view.scan(self._key("enrolled/")))

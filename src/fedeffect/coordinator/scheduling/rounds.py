@@ -116,7 +116,9 @@ def can_spare(
 
 def declined(answer: Answer | None, reason: str) -> Answer:
     """What stands for the answer of a site that has left the study. A cohort that it told still counts."""
-    return replace(answer or Answer(), summary=None, refusal=Refusal(status="declined", reason=reason))
+    refusal = Refusal(status="declined", reason=reason)
+    sent = answer and (answer.sent or Answer(answer.summary, answer.refusal))
+    return replace(answer or Answer(), summary=None, refusal=refusal, sent=sent)
 
 
 def version_gap_s(sites: int, version: int) -> float:
@@ -222,10 +224,14 @@ def refused_for_the_plan(stage: Stage, participants: Participants) -> set[str]:
     return {site for site, reason in refusals.items() if UNFORESEEN in reason}
 
 
-def to_plan_again(participants: Participants) -> Participants:
-    """The list of a closed Score round, as a new plan begins with it."""
+def to_plan_again(participants: Participants, unsuited: Collection[str]) -> Participants:
+    """The list of a closed Score round, as a new plan begins with it.
+
+    No refusal outlasts the plan if it was about that plan, or only stood for a withdrawal.
+    """
+    refused = unwilling(participants, participants.keys() - {*unsuited})
     return {
-        site: replace(each, first_score=each.answer if each.answer and each.answer.refusal else None)
+        site: replace(each, first_score=each.answer if site in refused else None)
         for site, each in participants.items()
     }
 
@@ -244,7 +250,7 @@ def missed(round: Round, participants: Participants) -> set[str]:
 
 
 def unwilling(participants: Participants, sites: Collection[str]) -> set[str]:
-    """Those of the sites that missed a closed round who would do so again: they were there, and refused."""
+    """Those of these sites that refused a closed round, other than by having withdrawn."""
     answers = ((site, participants[site].answer) for site in sites)
     return {site for site, a in answers if a and a.refusal and a.refusal.reason != WITHDRAWN}
 

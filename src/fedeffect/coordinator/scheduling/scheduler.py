@@ -8,6 +8,7 @@ rests on them. journal/one-scheduler.md has their trials in virtual time.
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from itertools import islice
 from typing import Literal, NamedTuple, Protocol
 
 from fedeffect.coordinator.cluster.presence import Presence
@@ -59,7 +60,11 @@ class Studies(Protocol):
 
 
 def _is_running(study: object) -> bool:
-    return isinstance(study, ActiveStudy) and study.has_place and not study.is_queued
+    return (
+        isinstance(study, ActiveStudy)
+        and study.has_place
+        and not (study.is_queued or study.is_place_presumed)
+    )
 
 
 class Scheduler:
@@ -135,23 +140,25 @@ class Scheduler:
 
     def _admit(self, now: float) -> None:
         """Runs only when a study has joined or left the queue, or given up its place."""
-        queued, running, roster = [], [], self._studies.roster
+        queued, running, presumed, roster = [], list[str](), list[str](), self._studies.roster
         for active in self._studies.active.values():
             if active.wants_place:
                 queued.append(active)
             elif not (active.is_queued and self._studies.is_current(active)):
-                running += [active.submitted.owner] * active.has_place
+                holders = presumed if active.is_place_presumed else running
+                holders += [active.submitted.owner] * active.has_place
             elif admission.can_begin(active, roster):
                 queued.append(active)
         queued.sort(key=lambda active: (not active.submitted.dry_run, active.submitted.place))
         line = ((active.id, active.submitted.owner) for active in queued)
         places = self._settings.running_studies or admission.places_among(len(roster.sites), self._voters())
+        running += presumed[: max(places - len(running), 0)]
         self._admitted = set(admission.admit(line, running, places))
         self._must_admit, self._unprofiled = False, len(roster.unprofiled)
         for study in self._admitted:
             active = self._studies.active[study]
             active.has_requeued |= active.wants_place
-            active.has_place, active.wants_place = True, False
+            active.has_place, active.wants_place, active.is_place_presumed = True, False, False
             self._agenda.add(study, now)
 
     # A study with an open round.
@@ -202,6 +209,10 @@ class Scheduler:
         silent = sorted(active.silent, reverse=True)  # the last to be told is likely to answer last
         self._hurry(active, (site for site in silent if self._may_answer(active, site)), now)
         sites = (site for site in silent if self._may_answer(active, site))
+        if active.submitted.dry_run:  # no later version could add a straggler
+            working = (site for site in sites if active.stragglers.is_working(site, self._presence, now))
+            active.awaited = {*islice(working, 1)}
+            return bool(active.awaited)
         active.awaited = active.stragglers.awaited(sites, active.can_spare, self._presence, now)
         if (
             active.stage.round.final
@@ -262,7 +273,7 @@ class Scheduler:
         if verdict.action == "wait" or self._is_deserted(active, now):
             return None
         is_last = verdict.reason or active.submitted.dry_run or active.stage.round.final
-        active.wants_place = not (is_last or active.has_place)
+        active.wants_place = not is_last and (active.is_place_presumed or not active.has_place)
         return None if active.wants_place else Move("close", verdict.reason)
 
     def _is_deserted(self, active: ActiveStudy, now: float) -> bool:

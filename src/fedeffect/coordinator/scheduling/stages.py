@@ -140,7 +140,7 @@ class Stages:
         awaited = {*misfit.sites, *(() if active.published else active.stage.planned_for)}
         if version or plans == MOST_PLANS:
             awaited.update(rounds.summaries(participants))
-        participants = rounds.to_plan_again(participants)
+        participants = rounds.to_plan_again(participants, misfit.sites)
         if version:
             participants = {site: replace(each, pin=None, table=None) for site, each in participants.items()}
         stage = Stage(

@@ -183,7 +183,7 @@ class Stragglers:
         """The working ones, if a hurried plan has given every one of them its time."""
         found = []
         for site in sites:
-            if site not in self.left_behind and self._is_working(site, presence, now):
+            if site not in self.left_behind and self.is_working(site, presence, now):
                 if self._overrun_s.get(site, 0.0) + self.pace.overrun_s(site) <= HURRIED_S:
                     return []
                 found.append(site)
@@ -195,7 +195,7 @@ class Stragglers:
         """Some of these sites that are worth waiting for, if any is. One that keeps up settles that."""
         working, unable = set(), set()
         for site in silent:
-            if site in self.left_behind or not self._is_working(site, presence, now):
+            if site in self.left_behind or not self.is_working(site, presence, now):
                 unable.add(site)
             elif self.has_kept_up(site):
                 return {site}
@@ -226,7 +226,7 @@ class Stragglers:
         self.left_behind.add(site)
         log.info("straggler", extra={"site": site, "task": self.pace.task, "lag_s": self.pace.lag_s(site)})
 
-    def _is_working(self, site: str, presence: Presence, now: float) -> bool:
+    def is_working(self, site: str, presence: Presence, now: float) -> bool:
         """Also takes the seconds in the site's last heartbeat."""
         pace = self.pace
         doing = presence.doing(site, pace.task, now)

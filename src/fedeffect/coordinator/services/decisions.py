@@ -102,6 +102,7 @@ class DecisionService:
         await self._require_known(site)
         if not self._roster.log(site).standing("removal"):
             await self._append(site, "removal")
+        await self._restores.settle_departure(site)
         await self._make_final(site)
 
     async def admit(self, site: str, protocol: int, lease: str | None) -> bool:

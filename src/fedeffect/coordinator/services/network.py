@@ -150,7 +150,7 @@ class NetworkService:
         return sum(self._state(site) == "online" for site in self._ledger_cache.roster.sites)
 
     def _state(self, site: str) -> Literal["online", "stuck", "offline", "withdrawn"]:
-        if site in self._ledger_cache.roster.withdrawn:
+        if site in self._ledger_cache.roster.withdrawn - self._ledger_cache.roster.may_be_back:
             return "withdrawn"
         if not self._components.presence.is_online(site, now()):
             return "offline"

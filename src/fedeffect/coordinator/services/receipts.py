@@ -125,6 +125,7 @@ async def _in_study(
     sent: dict[object, tuple[Round, site_api.ReceivedAnswer]] = {}
     for round, answer in found:
         if answer and (answer.summary or answer.pin):  # any other may be the coordinators' own stand-in
+            answer = answer.sent or answer
             received = site_api.ReceivedAnswer(
                 study=line.id,
                 round=round.number,

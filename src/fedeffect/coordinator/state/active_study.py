@@ -93,6 +93,8 @@ class ActiveStudy:
         """Whether this coordinator has seen its plan from the first round."""
         self.is_late = self.published or self.revises is not None
         self.has_place = not self.is_late
+        self.is_place_presumed = stage.round is not None
+        """This coordinator did not see the round open, so the study asks for a place before the next."""
         self.wants_place = False
         """It gave its place up, and could now open another round."""
         self.has_requeued = False
@@ -120,6 +122,7 @@ class ActiveStudy:
         """Keep what this coordinator timed of the stage before."""
         self.born = min(self.born, before.born)
         self.has_place &= before.has_place or self.key != before.key  # only with a place is a round opened
+        self.is_place_presumed = before.is_place_presumed and self.key == before.key
         self.has_requeued = before.has_requeued or not before.has_place
         if (
             self.stage.planned_after != before.stage.planned_after
@@ -162,7 +165,7 @@ class ActiveStudy:
         return rounds.can_spare(self.rule, self.participants, self.answers, missing)
 
     def basis(self, roster: Roster) -> Basis:
-        withdrawn = frozenset(self._asked & roster.withdrawn)
+        withdrawn = frozenset(self._asked & roster.withdrawn) - (roster.may_be_back & self.silent)
         rejecting = frozenset(self._asked & roster.rejecting(self.id))
         doubted = (site for site in roster.unconfirmed if self.answers.get(site, _UNTOLD).summary)
         return Basis(self._changes, withdrawn, rejecting, frozenset(doubted) - withdrawn - rejecting)

@@ -143,6 +143,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """The round has a sealed layout, and the site protected its own sums."""
     stopgap: str | None = None
     """If it would rather have sealed them: the `circumstances` in which it could not."""
+    sent: "Answer | None" = None
+    """If this only stands for its having left the study: the summary or the refusal that it had sent."""
 
     def says_the_same(self, other: "Answer") -> bool:
         return (self.summary, self.refusal) == (other.summary, other.refusal)

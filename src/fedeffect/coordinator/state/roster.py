@@ -39,7 +39,7 @@ from fedeffect.study.roles import selection_of
 from fedeffect.study.table import fold
 from fedeffect.support.caching import cached_property
 from fedeffect.wire.api import PROTOCOL
-from fedeffect.wire.decisions import Decision, Lease, Log
+from fedeffect.wire.decisions import MAY_BE_BACK, Decision, Lease, Log
 from fedeffect.wire.network_api import Catalogue, OfferedColumn, Revocation
 from fedeffect.wire.site_api import Column, Entry
 
@@ -183,6 +183,8 @@ class Roster:
         """The sites that have registered, and have a withdrawal or a removal that stands."""
         self.unconfirmed: set[str] = set()
         """The sites with a doubt that stands, whose hospitals may have withdrawn."""
+        self.may_be_back: set[str] = set()
+        """The withdrawn ones whose return a restore may have lost. Studies list them, but ask nothing."""
         self._rejecting: dict[str, set[str]] = {}  # by study
         self.unprofiled: set[str] = set()
         """The members that have not registered since a release that sent no standing profile."""
@@ -242,7 +244,8 @@ class Roster:
         (self.unconfirmed.add if log.standing("doubt") else self.unconfirmed.discard)(site)
         for study in log.rejected:
             self._rejecting.setdefault(study, set()).add(site)
-        if site in self.sites and self._is_out(site) != (site in self.withdrawn):
+        was = site in self.withdrawn, site in self.may_be_back
+        if site in self.sites and (self._is_out(site), bool(self.doubts_of_return(site))) != was:
             self._note_change(site)
 
     def _take_registration(self, key: str, value: bytes) -> None:
@@ -270,6 +273,7 @@ class Roster:
     def _note_change(self, site: str) -> None:
         is_out = self._is_out(site)
         (self.withdrawn.add if is_out else self.withdrawn.discard)(site)
+        (self.may_be_back.add if self.doubts_of_return(site) else self.may_be_back.discard)(site)
         is_unprofiled = _lacks_profile(self.sites[site]) and not is_out
         (self.unprofiled.add if is_unprofiled else self.unprofiled.discard)(site)
         self._columns = None
@@ -279,6 +283,10 @@ class Roster:
 
     def _is_out(self, site: str) -> bool:
         return bool(self.log(site).standing("withdrawal", "removal"))
+
+    def doubts_of_return(self, site: str) -> list[str]:
+        doubts = self.log(site).standing("doubt") if self._is_out(site) else ()
+        return [each.name for each in doubts if each.name.endswith(MAY_BE_BACK)]
 
     def has(self, site: str, entry: Decision) -> bool:
         return (site, entry.id) in self._decided
@@ -304,7 +312,7 @@ class Roster:
 
     def chosen_by(self, question: Question) -> Chosen:
         if (key := question.sites) not in self._chosen:
-            members = filter(question.includes, self.members())
+            members = filter(question.includes, [*self.members(), *sorted(self.may_be_back)])
             participants = {site: self.uncounted(site, Participant(0)) for site in members}
             self._chosen[key] = Chosen(
                 participants, records.encode(ParticipantList(participants=participants))

@@ -121,7 +121,7 @@ class Machine:
         """One coordinator may be behind another."""
         if tally and self._tally and tally.era == self._tally.era:
             tally = replace(
-                max(tally, self._tally, key=lambda each: each.sites or 0),
+                max(tally, self._tally, key=lambda each: (each.sites or 0, each.decisions)),
                 decisions=max(self._tally.decisions, tally.decisions),
                 revocations=max(self._tally.revocations, tally.revocations),
             )
