@@ -9,9 +9,11 @@ A witness's count of sites was made up by a newcomer, or was missing and read as
 
 A registration now records the protocol and the last restore under which it was made. If either has moved on, its entry is stale. That one fact does three jobs:
 
-- A site already registers again whenever its entry changes, so the site's code needed no change.
+- A site already registers again whenever its entry changes, so it needs no new rule.
 - A stale profile bounds no cohort, so the site counts at its whole table.
 - After a restore, the site counts at its largest noted size. The size in its own calls becomes such a note.
+
+Our first version had a site register while the network still awaited `network confirm`. It was refused, and stopped answering `site rejoin` meanwhile, which an old test caught. It now waits for the network to serve.
 
 We first meant the site to register again when the coordinators' protocol changed. That misses a site whose first poll already reaches an upgraded coordinator, and does nothing for restores.
 

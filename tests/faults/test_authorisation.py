@@ -143,6 +143,11 @@ def test_bad_and_half_sent_summaries_change_nothing_and_a_retry_succeeds(network
     assert '"ERROR"' not in (network.home_of(ONLY) / "node.log").read_text()
 
 
+def test_a_url_has_room_for_the_envelopes_of_many_coordinators(network):
+    status, body = network.ask(ONLY, f"/v1/studies/{'a' * 40_000}")[:2]
+    assert status == 404 and b"There is no study" in body
+
+
 def test_metrics_and_pages_are_served(network):
     study = network.finish(network.client.submit(STUDY)).id
     metrics = network.ask(ONLY, "/metrics", home=network.home / "operator")[1].decode()

@@ -360,8 +360,9 @@ class SiteNode:
 
     def _take(self, work: site_api.Work, asked_at: float) -> None:
         self._cursor = work.cursor
-        if not work.registered or work.entry != self._entry:  # as after a restore, or another machine's turn
-            self._told = None
+        awaits_confirmation = work.era and not work.tally  # so it would refuse a registration
+        if (not work.registered or work.entry != self._entry) and not awaits_confirmation:
+            self._told = None  # as after a restore, an upgrade or another machine's turn
         if self._ahead != (ahead := work.protocol < api.PROTOCOL):
             self._events.log(
                 "trouble" if ahead else "recovered", doing="polling", cause=AHEAD if ahead else None

@@ -87,7 +87,7 @@ class SiteMembership(StoredRecord, frozen=True, kw_only=True):
     guesses: tuple[Guess, ...] = ()
     protocol: int = 0
     """The earlier of the site's and the coordinator's. One that is earlier still ignored the later fields."""
-    era: str = ""
+    era: str = msgspec.field(default="", name="after_restore")
     """The last restore before it was made."""
 
     @property
