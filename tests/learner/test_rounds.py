@@ -18,6 +18,7 @@ from fedeffect.learner.site.answers import answer
 from fedeffect.learner.site.site_fit import fit_site
 from fedeffect.messages.learner.bias_rule import further_move
 from fedeffect.messages.learner.problem import Covariate, Model
+from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.protocol import Limits
 from fedeffect.study.memory import MemoryTable
 from fedeffect.study.parse import parse_study
@@ -259,3 +260,15 @@ def test_a_level_that_only_one_batch_has_is_learned_and_not_taken_for_corruption
     problem = studies.problem(covariates=(*studies.COVARIATES[:3], Covariate(levels=4)))
     levels = learned(sites, problem).coefficients[:, 5:9]
     np.testing.assert_allclose(levels[:, 3] - levels[:, 0], 2, atol=0.4)
+
+
+def test_settled_models_are_the_final_ones_though_no_fit_was_answered():
+    """The Census is laid out by the first, and read by the second."""
+    models = (
+        Model("treatment", "logistic", guides=True),
+        Model("outcome", "logistic", by_arm=True, guides=True),
+    )
+    state, settled = pipeline.begin(Problem((Covariate(),), models, None, 0, "ate"), {"site": 500}), None
+    while isinstance(state, pipeline.State):
+        state, settled = state.advanced((), {}), state.settled or settled
+    assert np.array_equal(settled.own_variances, state.own_variances)

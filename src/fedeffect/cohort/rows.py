@@ -115,6 +115,8 @@ class Block:
     excluded: Mask | None = None  # in the cohort for the `others`, but not at risk of the main outcome
     early: Mask | None = None  # the `excluded` who had it after day 0, as treatment may have decided
     clusters: NDArray[np.int32] | None = None  # the site's own numbers for them, if the study names a column
+    levels: Callable[[], list[NDArray[np.int32]]] = field(default=list)
+    """The site's own numbers for the levels of each of `Encoding.crowded`."""
     counting: Callable[[int], Counting | None] = field(default=lambda _: None)
     """For an outcome's number, in which the main one is 0. It is None unless that outcome counts records."""
 

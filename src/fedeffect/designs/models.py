@@ -15,6 +15,8 @@ from fedeffect.study.model import Question
 class Models:
     features: ClassVar[int | None] = None
     """The Fourier features to balance, unless the study says. None lets the learner choose."""
+    reads_site_fits: ClassVar[bool] = True
+    """Whether the shared models may read codes that a site has fitted, which one patient can move."""
     usual_rows: int | UnsetType = UNSET
     """As a `Problem`'s."""
     covariates: tuple[Covariate, ...] = ()

@@ -33,6 +33,7 @@ from fedeffect.exact.message import Message, canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.learner.interface import SiteFit
 from fedeffect.learner.site import answers as learning
+from fedeffect.learner.site.level_mixes import WithLevelMixes
 from fedeffect.learner.site.open_parts import open_part
 from fedeffect.learner.site.paged_fit import PagedFit
 from fedeffect.learner.site.sparse import answers as sparse_learning
@@ -45,7 +46,7 @@ from fedeffect.messages.gaps import halvings
 from fedeffect.messages.learner import further as further_fit
 from fedeffect.messages.learner import subgroup_models
 from fedeffect.messages.learner.models import SharedModels
-from fedeffect.messages.learner.regressions import problem_of
+from fedeffect.messages.learner.regressions import problem_of, with_level_mixes
 from fedeffect.messages.learner.sparse import request as sparse
 from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.methods import METHOD
@@ -57,10 +58,10 @@ from fedeffect.messages.score.odds import odds_parts
 from fedeffect.scoring.further.fitting import fitting_sums
 from fedeffect.scoring.further.predictors import SharedPredictors
 from fedeffect.scoring.further.recording import Recording, linear_basis
+from fedeffect.scoring.totals import level_loss, lost_counts
 from fedeffect.scoring.totals.census import census_sums, squared_residuals
 from fedeffect.scoring.totals.course import Course
 from fedeffect.scoring.totals.history import balance_entries
-from fedeffect.scoring.totals.lost_counts import main_weighting
 from fedeffect.scoring.totals.odds import odds_counts
 from fedeffect.scoring.totals.site_sums import Losses, SubgroupModels, score_vectors
 from fedeffect.scoring.totals.tails import left_after
@@ -184,7 +185,12 @@ def _opened(
     if view:
         compiled, table = view, WithBlanks(view, header.question)
     with encoded_cohort(for_models, table, limits, workspace, use if view else "") as encoded:
-        as_shared: Cohort = _WithCodes(encoded, view, encoded.table_rows) if view else encoded
+        problem = problem_of(for_models.question, header.encoding, header.question.resolved_estimand)
+        as_shared: Cohort = encoded
+        if with_level_mixes(for_models.question, header.encoding):
+            as_shared = WithLevelMixes.of(encoded, problem.covariates, _name(request, encoded))
+        if view:
+            as_shared = _WithCodes(as_shared, view, encoded.table_rows)
         source = None
         if compiled is not None:
             has_repeats = not first_rows(table.keys(0, table.rows)).all()
@@ -198,7 +204,6 @@ def _opened(
         if model and source:
             scored = Scored.of(model, source)
             as_shared = WithOwnArms(scored, model)
-            problem = problem_of(for_models.question, header.encoding, header.question.resolved_estimand)
             learned_from = with_own_steps(scored, model, source, problem, site)
         yield _Rows(
             encoded,
@@ -344,10 +349,14 @@ def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
 
 
 def _reweighted(request: Message, cohort: SiteRows, models: SiteFit, weighting: Weighting | None) -> SiteFit:
-    """With the weights for loss of an outcome that counts records, and then the design's own."""
-    for each in main_weighting(cohort, models, linear_basis(SharedModels.of(request).problem)), weighting:
-        models = Reweighted(models, each) if each else models
-    return models
+    """With the site's own corrections to the chances of loss, and then the design's weights."""
+
+    def then(models: SiteFit, weighting: Weighting | None) -> SiteFit:
+        return Reweighted(models, weighting) if weighting else models
+
+    models = then(models, level_loss.main_weighting(cohort, models))
+    basis = linear_basis(SharedModels.of(request).problem)
+    return then(then(models, lost_counts.main_weighting(cohort, models, basis)), weighting)
 
 
 def _subgroup_models(request: Message, design: Score, weighting: Weighting | None) -> SubgroupModels | None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 
 import msgspec
@@ -34,7 +34,6 @@ from fedeffect.messages.protocol import Limits
 from fedeffect.messages.request import Header
 from fedeffect.study.model import Question
 from fedeffect.study.table import Table
-from fedeffect.support.caching import cached_property
 
 _FORMAT = 9  # part of the stored file's name; raise it when the file's contents change
 
@@ -86,6 +85,8 @@ class EncodedCohort:
             note.stops, stored, lambda at: packing().chunk(*packing().spans[at]), stretches_held(workspace)
         )
         self._plain = len(encoding.plain)
+        self._crowded = [encoding.columns[at].name for at in encoding.crowded]
+        self._levels = cache(partial(Levels.of, table))
         self._is_flag = list(map(is_flag, encoding.described)) + [False] * (
             self._plain + len(encoding.crowded)
         )
@@ -123,15 +124,13 @@ class EncodedCohort:
     def block(self, start: int, stop: int, only: Iterable[int] | None = None) -> Block:
         """With `only`, the other covariates' codes are left unset, and the design's models have no labels."""
         block = self._block(start, stop, only)
-        column = self.question.cluster
-        if not column:
-            return block
-        clusters = self._cluster_levels.of_rows(self._table, column, self.table_rows(start, stop))
-        return replace(block, clusters=clusters)
 
-    @cached_property
-    def _cluster_levels(self) -> Levels:
-        return Levels.of(self._table, self.question.cluster or "")
+        def levels(column: str) -> NDArray[np.int32]:
+            return self._levels(column).of_rows(self._table, column, self.table_rows(start, stop))
+
+        if self._crowded:
+            block = replace(block, levels=cache(lambda: [*map(levels, self._crowded)]))
+        return replace(block, clusters=levels(self.question.cluster)) if self.question.cluster else block
 
     def _block(self, start: int, stop: int, only: Iterable[int] | None) -> Block:
         question, stop = self.question, min(stop, self.rows)

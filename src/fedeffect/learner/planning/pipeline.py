@@ -72,7 +72,8 @@ class State:
     @property
     def settled(self) -> SharedModels | None:
         """The models, if only the balancing is left."""
-        return self.request.models if self.request.stage in ("imbalance", "multiply") else None
+        is_settled = self.request.stage in ("imbalance", "multiply")
+        return _final(replace(self, solver=None), self.request.models) if is_settled else None
 
     def batches(self, groups: Grouping) -> tuple[Sites, ...]:
         return groups(self.request.speakers if self.request.is_first_fit else self.panel.sites)

@@ -22,6 +22,11 @@ class Predictor:
         self._models = SharedModels.of(request)
         self._linear = Linear(self._models.coefficients * self._models.basis.scales)
 
+    @property
+    def width(self) -> int:
+        """The codes that they read."""
+        return len(self._models.problem.covariates)
+
     def seen_share(self, covariate: int, blank: int) -> float:
         """About the share of the fitted rows that had a value of this covariate, given a blank's code."""
         columns = self._models.columns
@@ -57,10 +62,8 @@ class HistoryFlags:
     named: tuple[NamedFlag, ...]
     selected: int
     """How many of all the flags the propensity model uses."""
-    scores: int
-    """The codes that they give a patient, after her others."""
 
     @classmethod
     def of(cls, model: SparseModel) -> "HistoryFlags":
         selected = int(np.count_nonzero(model.coefficients[TREATMENT]))
-        return cls(model.checked, floats(model.shares) * SHARE_UNIT, model.named, selected, model.scores)
+        return cls(model.checked, floats(model.shares) * SHARE_UNIT, model.named, selected)

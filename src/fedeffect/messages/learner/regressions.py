@@ -51,6 +51,11 @@ def is_kept(trim: tuple[float, float] | None, propensity: Floats) -> Mask:
     return (propensity >= low) & (propensity <= high)
 
 
+def with_level_mixes(question: Question, encoding: Encoding) -> tuple[int, ...]:
+    """The crowded covariates for which the models also read each level's mix of the others."""
+    return encoding.crowded if models_of(question, encoding).reads_site_fits else ()
+
+
 def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Problem:
     """The regressions that the scores need. A site's `Block.labelled` gives their labels, in this order."""
     continuous = question.outcome_type == "continuous"
@@ -74,8 +79,10 @@ def problem_of(question: Question, encoding: Encoding, estimand: Estimand) -> Pr
     covariates = tuple(column.covariate() for column in encoding.columns)
     covariates += (Covariate(),) * (len(encoding.plain) - encoding.tails)
     covariates += (Covariate(is_tail=True),) * encoding.tails + (Covariate(),) * len(encoding.crowded)
+    mixed = with_level_mixes(question, encoding)
+    covariates += (Covariate(),) * len(mixed)
     if effects := dict(encoding.design_effects):
-        sources = *range(len(encoding.columns)), *encoding.plain, *encoding.crowded
+        sources = *range(len(encoding.columns)), *encoding.plain, *encoding.crowded, *mixed
         covariates = tuple(
             msgspec.structs.replace(covariate, design_effect=effects.get(source, msgspec.UNSET))
             for covariate, source in zip(covariates, sources, strict=True)

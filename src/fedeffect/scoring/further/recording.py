@@ -26,7 +26,9 @@ from fedeffect.messages.learner.regressions import Problem
 from fedeffect.messages.learner.terms import DesignColumns
 from fedeffect.scoring.further.ends import SAME_TIME, End, censored_apart
 from fedeffect.scoring.further.predictors import NO_PREDICTORS, Predictors, SharedPredictors
+from fedeffect.scoring.totals.level_loss import LevelLoss, blank_sums
 from fedeffect.scoring.totals.lost_counts import PAGE_ROWS, LostCounts, pages_of
+from fedeffect.scoring.totals.weighted import Named
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
@@ -59,6 +61,8 @@ class Recording:
     nobody to be compared with, so the outcome counts as missing in both."""
     losses: dict[int, LostCounts] = field(default_factory=dict)
     """For the outcomes that count records."""
+    by_level: dict[int, LevelLoss] = field(default_factory=dict)
+    """For those whose blanks a covariate with many levels explains."""
 
     @classmethod
     def fit(cls, cohort: Cohort, basis: Basis, shared: SharedPredictors) -> "Recording":
@@ -90,9 +94,19 @@ class Recording:
                 effects += floats(list(page.own_effects(model, block))) / len(pages)
 
         def plain(place: int, start: int, stop: int) -> Floats:
-            return _against(fitted.on(cohort.read(start, stop)).predictors(("missing", (place,))))
+            return fitted.on(cohort.read(start, stop)).by_covariates(place, cohort.block(start, stop, ()))
+
+        def by_level(place: int, start: int, stop: int) -> Named:
+            page = cohort.block(start, stop, ())
+            known, at_risk = (
+                _marked(each, stop - start) == 0
+                for each in (page.others[place].missing, page.others[place].excluded)
+            )
+            return blank_sums(page, known, plain(place, start, stop), at_risk)
 
         for place in (places[0] for label, places in models if label == "missing"):
+            if block.levels() and (found := LevelLoss.of(by_level(place, *each) for each in pages)):
+                fitted.by_level[place] = found
             if loss := LostCounts.fit(cohort, 1 + place, basis, partial(plain, place)):
                 fitted.losses[place] = loss
         return fitted
@@ -125,17 +139,21 @@ class Recorded:
 
     def chances(self, place: int, block: Block) -> Floats | None:
         """(arms, rows), if many are blank: the chance of a record."""
-        blank = self._log_odds("missing", place)
-        if blank is None:
+        if ("missing", (place,)) not in self.recording.effects:
             return None
-        loss = self.recording.losses.get(place)
+        plain, loss = self.by_covariates(place, block), self.recording.losses.get(place)
         counting = loss and block.counting(1 + place)
-        return loss.chances(counting, self.rows, _against(blank)) if loss and counting else _against(blank)
+        return loss.chances(counting, self.rows, plain) if loss and counting else plain
+
+    def by_covariates(self, place: int, block: Block) -> Floats:
+        """The same, whatever follow-up each row needed."""
+        chances, levels = _against(self.predictors(("missing", (place,)))), self.recording.by_level.get(place)
+        return levels.chances(block, chances) if levels else chances
 
     def shifts(self, place: int) -> Floats | None:
         """If many are excluded: what being at risk adds to each row's log odds of treatment."""
-        excluded = self._log_odds("excluded", place)
-        return None if excluded is None else _shifts(excluded)
+        model: _Model = "excluded", (place,)
+        return _shifts(self.predictors(model)) if model in self.recording.effects else None
 
     @cached_property
     def leaving(self) -> dict[Alike, Floats]:
@@ -178,9 +196,6 @@ class Recorded:
             (own, self._sample.with_codes(take(self._sample.codes, own)))
             for own in map(np.flatnonzero, (~self.rows.treated, self.rows.treated))
         ]
-
-    def _log_odds(self, label: Label, place: int) -> Floats | None:
-        return self.predictors((label, (place,))) if (label, (place,)) in self.recording.effects else None
 
     def predictors(self, model: _Model) -> Floats:
         """(arms, rows)."""

@@ -52,7 +52,7 @@ def foreseen_biases(request: PooledScore, shares: Mapping[Gap, float]) -> dict[G
     lacked = np.zeros(len(request.encoding.columns))
     for gap, share in sorted(shares.items()):
         lacked[list(gap)] += share
-    sources, first, second, blank = _made_up(request, lacked)
+    sources, first, second, blank = _made_up(request, lacked, models.width)
     seen, means = models.by_arm(first)
 
     changes = {}
@@ -96,7 +96,7 @@ def _foreseen(selection: Floats, outcome: Floats, of_blanks: Floats) -> Foreseen
     return Foreseen(float(biases[1] - biases[0]), float(most), sway, modifies, float(moved), raised)
 
 
-def _made_up(request: PooledScore, lacked: Floats) -> tuple[np.ndarray, Shorts, Shorts, Shorts]:
+def _made_up(request: PooledScore, lacked: Floats, width: int) -> tuple[np.ndarray, Shorts, Shorts, Shorts]:
     """The covariate behind each of the models' codes, two draws of those codes, and the codes of a blank."""
     encoding = request.encoding
     stream = Stream("made-up patients")
@@ -111,7 +111,7 @@ def _made_up(request: PooledScore, lacked: Floats) -> tuple[np.ndarray, Shorts, 
         on_own_scale = lines.encode(column.decode(codes[source]), *encoding.plain_line(place))
         codes.append(floats(on_own_scale * (codes[source] != BLANK) * (place < straight)))
     codes += [stream.normal(2 * _PATIENTS) * (CODE_UNIT / 2) for _ in encoding.crowded]
-    scores = request.history.scores if request.history else 0
+    scores = width - len(codes)  # of levels' mixes, a design's days and histories
     codes += [stream.normal(2 * _PATIENTS) * (CODE_UNIT / 2) for _ in range(scores)]
     blanks += [0] * (len(codes) - len(blanks))
     first, second = np.split(np.rint(codes).astype(np.int16), 2, axis=1)
