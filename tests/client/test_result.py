@@ -3,8 +3,9 @@ import numpy as np
 import pytest
 from matplotlib import pyplot
 
-from fedeffect.client import Result
+from fedeffect.client import NotPublished, Result, plots
 from tests.console.results import described, estimate, shown, with_outcomes
+from tests.console.test_hidden_names import member, series
 
 matplotlib.use("agg")
 
@@ -75,3 +76,13 @@ def test_a_notebook_shows_the_warnings_whichever_form_it_prints(result):
     assert "'west' is absent" in repr(result)
     assert "is absent" in result._repr_html_()
     assert "pending" in repr(Result(b'{"study": "a", "state": "pending"}'))
+
+
+def test_a_site_that_the_study_left_out_is_named_as_unknown(result):
+    with pytest.raises(KeyError, match=r"site of this study 'nort'\. Did you mean 'north'"):
+        result.frame.diagnostics("nort")
+
+
+def test_a_series_plots_only_the_measures_that_have_an_estimate():
+    with pytest.raises(NotPublished, match="no estimate to plot"):
+        plots.of_series(series(member(state="pending")))

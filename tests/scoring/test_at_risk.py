@@ -174,3 +174,18 @@ def test_late_starters_do_not_join_an_active_comparator_unasked(of_controls):
     with pytest.raises(StudyError, match="add start <= 30 to the cohort"):
         _ = sites.run(asked).estimate
     assert errors(sites.run(asked | {"cohort": "start <= 30"}).estimate.effect, -0.2) < 3
+
+
+@pytest.mark.parametrize("key", ["stop", "switch"])
+def test_zero_for_a_treatment_that_never_ended_is_asked_about(key):
+    site = with_a_registry(clinic_days=1e9, stroke_days=1000, rows=4000)
+    ended = np.ceil(np.random.default_rng(0).exponential(900, 4000))
+    asked = study("stroke", "bleed", on_treatment={key: "to_end"})
+
+    def run(never, at_once=False):
+        times = np.where(at_once, 0.0, np.where(ended < site["to_stroke"], ended, never))
+        return Hospitals({"only": site | {"to_end": times}}).run(asked).estimate
+
+    with pytest.raises(StudyError, match="end at time 0 in 'to_end'"):
+        run(0.0)
+    assert run(np.nan, at_once=np.arange(4000) % 3 == 0).effect and run(ended).effect

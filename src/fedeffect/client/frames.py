@@ -27,6 +27,7 @@ from fedeffect.combining.estimate.unseen import PredictionError
 from fedeffect.console.paper.answer import Paper
 from fedeffect.console.paper.patients import table_one
 from fedeffect.console.wording import RATIOS, Bounded, as_span
+from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
 from fedeffect.wire.shown import NotPublished, Shown
 from fedeffect.wire.study_api import Series
@@ -150,8 +151,12 @@ class Frames:
     def diagnostics(self, site: str | None = None) -> pd.DataFrame:
         """The network's checks, or one site's."""
         estimate = self._result.estimate
-        of = {None: estimate.diagnostics} | {each.site: each.diagnostics for each in estimate.sites}
-        return _frame(of[site], Diagnostic.__struct_fields__).set_index("name")
+        of = {each.site: each.diagnostics for each in estimate.sites}
+        if site is not None and site not in of:
+            raise KeyError(unknown("site of this study", site, of))
+        return _frame(
+            estimate.diagnostics if site is None else of[site], Diagnostic.__struct_fields__
+        ).set_index("name")
 
     def counts(self) -> pd.DataFrame:
         """Each site's cohort, from a dry run."""

@@ -15,6 +15,7 @@ from fedeffect.console.paper.answer import Paper
 from fedeffect.console.series import comparisons
 from fedeffect.study.spelling import unknown
 from fedeffect.study.table import fold
+from fedeffect.wire.shown import NotPublished
 from fedeffect.wire.study_api import Series
 
 
@@ -76,7 +77,9 @@ class Plots:
 def of_series(series: Series) -> list[Axes]:
     if heat := screens.heat_map(series):
         return [_heat_map(heat)]
-    tables = comparisons(series)
+    tables = [table for table in comparisons(series) if table.forest]
+    if not tables:
+        raise NotPublished(f"Series {series.series} has no estimate to plot.")
     heights = [1.2 + 0.28 * len(table.lines) for table in tables]
     figure = plt.figure(figsize=(7, sum(heights)), layout="constrained")
     grid = figure.add_gridspec(len(tables), height_ratios=heights)

@@ -23,6 +23,7 @@ from fedeffect.study.roles import condition_of, formulas
 from fedeffect.study.table import is_blank
 
 _SOME_WOULD_STOP = 100  # patients
+_PILED = 0.1  # of the patients, who stop at time 0; and of so many, who must stay on treatment to the end
 _FAR_FEWER = 10  # times as few competing events after the main outcome as its other patients imply
 _UNTIMED_GAP, _INSTANT_GAP = 0.1, 0.5  # between two endings' shares of patients with no time, and with 0
 _OWN_STARTS = 0.1  # of the controls, who must start before the landmark to seem an active comparator
@@ -47,7 +48,7 @@ def check(inquiry: Inquiry, plan: FollowUp) -> None:
         alone = structs.replace(question, outcome=outcome, secondary_outcomes=UNSET, follow_up=own)
         _check_outcome(replace(inquiry, question=alone), own)
     for column in plan.on_treatment.columns if plan.on_treatment else ():
-        _check_stops(inquiry, column)
+        _check_stops(inquiry, plan, column)
     for other in other_outcomes(question) if plan.competing else ():
         if other.time not in (None, plan.time):
             _check_later_deaths(inquiry, plan, other)
@@ -163,8 +164,8 @@ def _check_later_deaths(inquiry: Inquiry, plan: FollowUp, other: Other) -> None:
         raise asking(_stored(inquiry, column), finding, remedy, "checked", True)
 
 
-def _check_stops(inquiry: Inquiry, column: str) -> None:
-    """A code such as -1 for "never" would end the follow-up of just those who stay on treatment."""
+def _check_stops(inquiry: Inquiry, plan: FollowUp, column: str) -> None:
+    """A code such as -1 or 0 for "never" would end the follow-up of just those who stay on treatment."""
     numbers(inquiry.table, column, 0, 0)  # refuses text
     patients = sum(batch.patients() for batch in inquiry.batches(()))
     for source in sorted(sources([column], formulas(inquiry.question))):
@@ -173,10 +174,21 @@ def _check_stops(inquiry: Inquiry, column: str) -> None:
             raise UnlikeOthers(
                 source, "is blank throughout here, as if nobody's treatment ever ended", inquiry.site
             )
-    early = sum(batch.patients(np.asarray(batch.columns[column]) < 0) for batch in inquiry.batches({column}))
-    if not _is_checked(inquiry, column) and inquiry.is_enough(early, "stopped early", column):
+    if _is_checked(inquiry, column):
+        return
+    early = at_once = stayed = 0
+    for batch in inquiry.batches({column, plan.time}):
+        stop, time = (np.asarray(batch.columns[name]) for name in (column, plan.time))
+        early += batch.patients(stop < 0)
+        at_once += batch.patients(stop == 0)
+        stayed += batch.patients(~(stop < time) & (stop != 0))
+    remedy = "It must be blank where treatment never ended."
+    if inquiry.is_enough(early, "stopped early", column):
         finding = f"has treatment end before it began, by negative times in {column!r}"
-        remedy = "It must be blank where treatment never ended."
+        raise asking(_stored(inquiry, column), finding, remedy, "checked", True)
+    is_piled = inquiry.is_enough(at_once, "stopped at once", column, least=_PILED * patients)
+    if is_piled and not inquiry.is_enough(stayed, "stayed on", column, plan.time, least=_PILED * at_once):
+        finding = f"has treatment end at time 0 in {column!r} for many, and go on to the end for next to none"
         raise asking(_stored(inquiry, column), finding, remedy, "checked", True)
 
 
