@@ -88,7 +88,6 @@ With six days, intervals narrowed from 1.11 to 0.92 times the pooled width. So a
 ## Open
 
 - A drug that is started because of the outcome, on its day, looks harmful. A check warns, and nothing corrects it.
-- Other records that come with an outcome on day 0 leak as its own did. The cure is to leave every day with a tie out of the model of starting, and not only those with no start.
 - [W81](#long-periods-w81): with six days, the controls' weights add up to 1.03, and the privacy limit of about 28 cuts those of the sickest, which reach 100. Those lower the controls' risk by 1.2% and 2.8%. Twice the limit would give back only a third of the second.
 - About 0.2 standard errors of bias is there in any order. We put it down to the lasso, and have not shown that.
 - The dense fits' noise is not raised for a patient's days. With 6 days, one patient moved an entry about twice as far as in a study with a landmark. Those sums are seen only in totals.

@@ -15,6 +15,8 @@ from fedeffect.designs.rows import rows_of
 from fedeffect.exact.message import Message
 from fedeffect.exact.sparse import concept_hashes
 from fedeffect.local.inprocess import run_study
+from fedeffect.messages.learner.regressions import TREATMENT
+from fedeffect.messages.learner.sparse.model import SparseModel
 from fedeffect.messages.learner.sparse.request import Request
 from fedeffect.messages.pooled import PooledScore
 from fedeffect.messages.protocol import Limits
@@ -257,3 +259,13 @@ def test_the_weights_of_a_long_period_do_not_compound(tmp_path):
     untreated = grace.truths(care)["clot"][0, -1]
     risk, error = estimate.arms.control.outcome, math.sqrt(untreated * (1 - untreated) / len(rows))
     assert risk.estimate == pytest.approx(untreated, abs=4 * error)
+
+
+def test_a_record_that_comes_with_an_outcome_on_day_0_foretells_no_start(tmp_path):
+    care = grace.CARE["grace-scanned"]._replace(sizes=(8000,))
+    world = grace.world(WORLDS["grace-scanned"], care)
+    run = run_study(parse_study(world.study), drawn(world, 0, tmp_path)[0], limits=Limits(mu=math.inf))
+    model = SparseModel.of(run.request)
+    scan = concept_hashes(np.array([tables.SCAN])) >> np.uint64(64 - model.histories.bits)
+    flags = model.coefficients[TREATMENT].reshape(len(model.histories.listed), -1)
+    assert flags.any() and not flags[model.histories.listed == int(scan[0])].any()

@@ -23,6 +23,7 @@ class Care(NamedTuple):
     starts_first: float = 0.0  # the share of patients whose days' events come after their starts
     acts_at_once: bool = True  # on those events
     answering: float = 0.0  # the chance that an event brings a start on its own day
+    is_scanned: bool = False  # whether another record comes with each event
     keenness: float = 0.0  # added to the log odds of starting
 
 
@@ -32,6 +33,7 @@ CARE = {
     "grace-same-day": Care(starts_first=1.0),
     "grace-same-day-null": Care(starts_first=1.0, ratio=1.0),
     "grace-same-day-harm": Care(starts_first=1.0, ratio=1.6),
+    "grace-scanned": Care(starts_first=1.0, ratio=1.6, is_scanned=True),
     "grace-next-day": Care(starts_first=1.0, acts_at_once=False),
     "grace-week": Care(days=6),
     "grace-weeks": Care(days=20, keenness=-2.8, at_home=0.0),
@@ -115,6 +117,7 @@ def hospital(draw, size, care=CARE["grace"]):
         tables.TARGET: rows.start,
         tables.EVENT: rows.event,
         tables.SHOCK: rows.shock,
+        **({tables.SCAN: rows.event} if care.is_scanned else {}),
     }.items():
         is_seen = days.to_numpy() <= np.minimum(seen, HORIZON)
         made.records(concept, is_seen, *[days] * (1 + (concept == tables.TARGET)))

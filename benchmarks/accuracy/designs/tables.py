@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 TARGET, COMPARATOR, EVENT, SHOCK, TEST, LACTATE, ADMISSION, UNIT = 101, 102, 201, 202, 301, 302, 9201, 8554
+SCAN = 203
 CODES = range(210, 230)
 """Conditions in the patients' histories."""
 _TABLES = {

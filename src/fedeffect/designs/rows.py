@@ -5,6 +5,7 @@ from typing import Literal, Protocol
 from fedeffect.cohort.rows import Places
 from fedeffect.designs.parts import part_of
 from fedeffect.messages.cohort.encoding import Codes
+from fedeffect.study.conditions import Mask
 from fedeffect.study.model import Question
 from fedeffect.study.omop.events import CohortTable
 
@@ -15,6 +16,9 @@ Use = Literal["learn", "count", "score"]
 class View(CohortTable, Protocol):
     def codes(self, rows: Places) -> Codes:
         """Those of the design's `Models.covariates`."""
+
+    def teaches(self, rows: Places) -> Mask:
+        """Whether the models may learn from each. They predict for all."""
 
 
 class Rows:

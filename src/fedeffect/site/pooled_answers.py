@@ -80,8 +80,12 @@ class _WithCodes(Derived):
     table_rows: Callable[[int, int], Places]
 
     def read(self, start: int, stop: int) -> ModelRows:
-        rows, codes = self.cohort.read(start, stop), self.view.codes(self.table_rows(start, stop))
-        return dataclasses.replace(rows, codes=np.vstack([rows.codes, codes]))
+        rows, places = self.cohort.read(start, stop), self.table_rows(start, stop)
+        codes, known = (
+            np.vstack([rows.codes, self.view.codes(places)]),
+            rows.known & self.view.teaches(places),
+        )
+        return dataclasses.replace(rows, codes=codes, known=known)
 
 
 @dataclass(frozen=True)

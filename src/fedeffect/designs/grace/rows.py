@@ -89,6 +89,12 @@ class Copies:
         days = self.days[rows]
         return np.array([days, days > self._choices.discharged[self.entries[rows]]], np.int16)
 
+    def teaches(self, rows: Places) -> Mask:
+        """The day of an event is a choice only if it had a start, so its records would foretell one."""
+        if self.days is None:
+            return np.ones(len(rows), bool)
+        return np.asarray(~self.treated[rows] | (self._choices.ending[self.entries[rows]] == 0))
+
     def keys(self, start: int, stop: int) -> Keys:
         return self._copied(self.table.keys, start, stop)
 

@@ -68,6 +68,7 @@ class Sample:
             rows = cohort.read(start, stop)
             codes[:-1, start:stop], codes[-1, start:stop] = rows.codes, rows.treated
             np.multiply(rows.labels, rows.known | is_time, out=labels[:, start:stop])
+            labels[TREATMENT, start:stop] = rows.treated
             worth[:, start:stop], first[start:stop] = rows.known, rows.first
             return _patients(rows)
 

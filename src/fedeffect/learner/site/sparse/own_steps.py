@@ -21,7 +21,7 @@ from fedeffect.learner.site.sparse.flags import StoredFlags
 from fedeffect.learner.site.sparse.history import CohortHistory
 from fedeffect.learner.site.sparse.own_lines import OwnLines, own_columns
 from fedeffect.learner.site.sparse.scores import Scored
-from fedeffect.learner.site.sparse.targets import target_of
+from fedeffect.learner.site.sparse.targets import plain_target
 from fedeffect.messages.learner.problem import CODE_LIMIT, CODE_UNIT
 from fedeffect.messages.learner.regressions import TREATMENT, Problem
 from fedeffect.messages.learner.sparse.columns import Histories
@@ -128,8 +128,11 @@ def _known(model: SparseModel, histories: Histories) -> tuple[Floats, NDArray[np
 
 def _lines(sample: Sample, problem: Problem, score: Floats, breadth: Floats, at_risk: Mask) -> OwnLines:
     """A site that clearly chooses treatment the other way round fits the chance of being a control."""
-    target, columns = target_of(sample, TREATMENT), own_columns(sample, problem, breadth)
-    lines = OwnLines.of(columns, target, floats(at_risk))
+    target, columns = (
+        plain_target(np.ones_like(at_risk), sample.labels[TREATMENT]),
+        own_columns(sample, problem, breadth),
+    )
+    lines = OwnLines.of(columns, target, floats(at_risk & (sample.worth[TREATMENT] > 0)))
     terms = _errors(lines, 0 * score)[0] * (score - total(score) / len(score))
     if total(terms) < -_SURE * math.sqrt(total(terms * terms)):
         return replace(lines, regression=lines.regression._replace(labels=1 - target.labels))

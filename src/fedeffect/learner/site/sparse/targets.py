@@ -28,7 +28,7 @@ def target_of(sample: Sample, model: int, at_risk: Mask | bool = True) -> Target
     """One of the main outcome's, among the rows that are at risk of it."""
     among = (sample.worth[model] > 0) & at_risk
     if model == TREATMENT:
-        return _plain(among, sample.labels[model])
+        return plain_target(among, sample.labels[model])
     return _timed(among, sample.labels[model] > 0, sample.exposure)
 
 
@@ -36,11 +36,13 @@ def further_target(asked: FurtherTarget, sample: Sample, courses: Courses, rows:
     """`rows` are the sample's in the table."""
     treated = sample.labels[TREATMENT]
     if asked.kind == "prior":
-        return _plain(courses.prior(rows), treated)
+        return plain_target(courses.prior(rows), treated)
     in_arm = treated == asked.arm
     if asked.kind == "untested":
         lacked = courses.untested(asked.measures, rows)
-        return _plain(np.zeros_like(in_arm), treated) if lacked is None else _plain(in_arm, lacked)
+        return (
+            plain_target(np.zeros_like(in_arm), treated) if lacked is None else plain_target(in_arm, lacked)
+        )
     days, censored = courses.followed(rows)
     if asked.kind == "lost":
         return _timed(in_arm, censored, days)
@@ -48,7 +50,7 @@ def further_target(asked: FurtherTarget, sample: Sample, courses: Courses, rows:
     return _timed(in_arm & (entries <= days), censored, days, entries)
 
 
-def _plain(among: Mask, labels: Floats) -> Target:
+def plain_target(among: Mask, labels: Floats) -> Target:
     rows = np.flatnonzero(among)
     return Target(rows, labels[rows], np.ones(len(rows)), np.zeros(len(rows)))
 
