@@ -83,9 +83,9 @@ class SiteHome(Home):
         return self.record_folder / "manifest.json"
 
     @cached_property
-    def refresh_fault_file(self) -> Path:
-        """By this a refresh that has failed tells the node why."""
-        return self.record_folder / "refresh-fault"
+    def source_state_file(self) -> Path:
+        """What has become of the source since the manifest's export."""
+        return self.record_folder / "source-state.json"
 
     @cached_property
     def loading_lock_file(self) -> Path:

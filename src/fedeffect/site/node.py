@@ -170,8 +170,7 @@ class SiteNode:
         Coordinators(home).note_grant()
 
     def _first_offer(self, refresh: bool) -> site_api.Registration | None:
-        """The first registration. A bad table stops a new site; one that has run waits for a
-        missing table."""
+        """A bad table stops a new site, or one that was told to load it. Any other waits."""
         if self._is_withdrawn():
             return None
         try:
@@ -182,7 +181,7 @@ class SiteNode:
             trouble = self._troubles["tidying"] = trouble_of(error)
             has_run = _has_run(self._home, self._gate)
             if not (has_run or isinstance(error, Damaged)) or (
-                trouble == "table" and self._responder.loader.source_is_there()
+                refresh and trouble == "table" and self._responder.loader.source_is_there()
             ):
                 raise
             self._events.log("trouble", doing="starting", cause=cause(error))
@@ -230,7 +229,7 @@ class SiteNode:
                 await self._stay_withdrawn()
                 return
             await self._register()
-            told: Told = await self._tell(self._next_poll())
+            told: Told = await self._tell(poll := self._next_poll())
         except Unreachable:
             self._machine.lost_contact()
             raise
@@ -244,7 +243,7 @@ class SiteNode:
         self._machine.polled(work, time.time())
         self._note_standing()
         answered = [key for key, job in self._scheduler.jobs.items() if job.state in ("sending", "answered")]
-        self._take(work, told.asked_at)
+        self._take(work, told.asked_at, poll)
         self._scheduler.keep_requests(told.requests)
         if told.asked_at < self._term_began_at:
             self._cursor = ""  # so that the next poll is answered at once
@@ -358,7 +357,7 @@ class SiteNode:
             self._events.log("record_lost", recovered=missing)
         self._note_standing()
 
-    def _take(self, work: site_api.Work, asked_at: float) -> None:
+    def _take(self, work: site_api.Work, asked_at: float, poll: site_api.Poll) -> None:
         self._cursor = work.cursor
         awaits_confirmation = work.era and not work.tally  # so it would refuse a registration
         if (not work.registered or work.entry != self._entry) and not awaits_confirmation:
@@ -368,7 +367,9 @@ class SiteNode:
                 "trouble" if ahead else "recovered", doing="polling", cause=AHEAD if ahead else None
             )
             self._ahead = ahead
-        self._scheduler.update(() if ahead else work.tasks, asked_at, work.covered, work.lease.log)
+        lacking = {(each.study, each.round) for each in poll.activity if each.state == "lacking"}
+        uncovered = {(study, round) for study, round in lacking if study not in work.covered}
+        self._scheduler.update(() if ahead else work.tasks, asked_at, uncovered, work.lease.log)
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         for task in work.tasks:
             if self._revisable.pop(task.study, None):

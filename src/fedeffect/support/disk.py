@@ -1,10 +1,12 @@
 """Making files survive a power cut, and what each error of a disk means."""
 
+import ctypes
 import errno
 import fcntl
 import os
 import secrets
 import shutil
+import struct
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -17,6 +19,7 @@ UNREADABLE = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 Any other error may pass, and the step can be repeated, except a sync. The system reports a failed sync once
 and then calls the file clean, so the file must be written again.
 """
+_AT_FDCWD, _STATX_BTIME, _STATX_BYTES, _BTIME_AT = -100, 0x800, 256, 80  # from statx(2)
 
 disposable: set[Path] = set()
 """Folders that are deleted when this command ends, so that nothing in them need survive."""
@@ -76,3 +79,12 @@ def replacing(path: Path) -> Iterator[Path]:
 def write_text(path: Path, text: str) -> None:
     with replacing(path) as scratch:
         scratch.write_text(text, encoding="utf-8")
+
+
+def birth_ns(path: Path) -> int:
+    """When a file was made, which tells it from an earlier one of the same inode. 0 if that is not kept."""
+    found = ctypes.create_string_buffer(_STATX_BYTES)
+    if statx := getattr(ctypes.CDLL(None), "statx", None):  # which only Linux has
+        statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, found)
+    seconds, nanoseconds = struct.unpack_from("qI", found, _BTIME_AT)
+    return int(seconds * 10**9 + nanoseconds)

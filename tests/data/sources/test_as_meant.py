@@ -13,7 +13,8 @@ from fedeffect.planning.cohort.registered import RegisteredSites
 from fedeffect.planning.planner import first_step
 from fedeffect.site import answers
 from fedeffect.site.access.permitted import Permitted
-from fedeffect.site.tables import faults, snapshots
+from fedeffect.site.loading import state
+from fedeffect.site.tables import snapshots
 from fedeffect.site.troubles import lasting_reason
 from fedeffect.study.parse import parse_study
 from tests.data.sources.test_dates import matches
@@ -166,7 +167,7 @@ def test_an_unreadable_file_is_read_once_and_lasts_only_when_it_has_stopped_chan
     with monkeypatch.context() as patched:
         patched.delattr(snapshots, "ingest")
         assert reason() is None
-        patched.setattr(faults, "SETTLED_S", 0)
+        patched.setattr(state, "SETTLED_S", 0)
         assert "cannot be read" in reason() and str(tmp_path) not in reason()
     path.write_text("age,sex\n70,f\n71,m\n72")
     with pytest.raises(TableError, match="Row 4") as raised:

@@ -33,5 +33,5 @@ class Site:
 
     def registration(self):
         return Offer(self.cohorts).registration(
-            self.home.source(), self.loader.store(), self.policy, bytes(32)
+            self.loader.source(), self.loader.store(), self.policy, bytes(32)
         )

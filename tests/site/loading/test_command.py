@@ -5,12 +5,13 @@ import json
 import os
 import resource
 import subprocess
+from contextlib import nullcontext
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from fedeffect.data.sources.source import NotRefreshed, Source
+from fedeffect.data.sources.source import NotRefreshed, Source, TableError
 from fedeffect.site import operator
 from fedeffect.site.decisions.store import DecisionStore
 from tests.end_to_end.network import COMMAND, fedeffect
@@ -77,7 +78,7 @@ def test_the_job_s_count_finds_a_first_extract_that_was_cut(tmp_path):
     assert "has 600 rows, and not 1,200" in fedeffect(*command, "1200", expect=2).stderr
     assert "--rows N" in fedeffect(*command, "person=600", expect=2).stderr
     assert "whole number" in fedeffect(*command, "many", expect=2).stderr
-    with pytest.raises(NotRefreshed, match="has not been loaded"):
+    with pytest.raises(NotRefreshed, match="The table has 600 rows"):
         site.loader.current()
     [part] = json.loads(fedeffect(*command, "600", "--json").stdout)["parts"]
     assert (part["name"], part["rows"], site.loader.current().rows) == ("a.parquet", 600, 600)
@@ -168,3 +169,52 @@ def test_a_refresh_with_no_room_says_so_and_leaves_the_old_rows_serving(tmp_path
     )
     assert (done.returncode, "There is no room" in done.stderr) == (2, True)
     assert site.loader.current().rows == 600
+
+
+def test_a_refused_export_keeps_no_copy_and_spends_no_date(tmp_path):
+    write_part(tmp_path / "parts", "a", 0)
+    source = Source(path=str(tmp_path / "parts"), extract_date=datetime.date(2020, 12, 31))
+    site = Site(tmp_path / "home", source, is_refreshed=False)
+    with pytest.raises(TableError, match="Nothing was loaded"):
+        site.refresh(**{"": 1200})
+    assert not site.loader.versions()
+    write_part(tmp_path / "parts", "b", 1)
+    site.refresh(**{"": 1200})
+    assert site.loader.current().extract_date == source.extract_date
+
+
+def test_a_young_copy_serves_while_its_lone_file_is_written_and_gives_way_to_the_whole_one(tmp_path):
+    write_part(tmp_path, "t", 0)
+    site = Site(tmp_path / "home", Source(path=str(path := tmp_path / "t.parquet"), max_age_hours=30))
+    path.write_bytes(path.read_bytes()[:4000])
+    site.loader.look_if_due(nullcontext)
+    assert site.loader.current().rows == site.loader.recent().rows == 600
+    write_part(tmp_path, "t", 1, 700)
+    site.loader.look_if_due(nullcontext)
+    assert site.loader.current().rows == 700
+
+
+@pytest.mark.parametrize("since", ["a later export", "an edit of the policy"])
+async def test_a_failed_refresh_reaches_studies_whatever_went_before(site, tmp_path, since):
+    await site.script.ask("begun", PROFILE)
+    write_part(tmp_path / "parts", "a", 1)
+    operator.refresh(site.home.path)
+    await until(lambda: site.events.count('"registered"') > 1)
+    write_part(tmp_path / "parts", "a.old", 1)
+    with pytest.raises(TableError):
+        operator.refresh(site.home.path)
+    if since == "an edit of the policy":
+        site.home.policy_file.write_text('[columns]\nany = ["*"]\nnever = ["postcode"]\n')
+    assert "cannot be read" in (await site.script.ask("new", PROFILE)).refusal.reason
+
+
+async def test_a_node_that_starts_while_its_file_is_written_finishes_what_it_began(tmp_path):
+    async with Hospital(tmp_path) as site:
+        write_part(tmp_path, "t", 0)
+        site.home.configure(Source(path=str(path := tmp_path / "t.parquet")), site.home.policy())
+        site.start()
+        first = await site.script.ask("begun", PROFILE)
+        site.kill()
+        path.write_bytes(path.read_bytes()[:4000])
+        site.start()
+        assert (await site.script.ask("begun", PROFILE, 1, pin=first.parts["pin"])).body == first.body

@@ -189,7 +189,7 @@ operator.refresh(pathlib.Path(sys.argv[1]))
         ("sorting.Writer.in_order", 100),
         ("derived._place", 100),
         ("stores.sync_path", 100),
-        ("loader.write_manifest", 100),
+        ("loader.write_file", 100),
         ("stores.Stores.prune", 99),
     ],
 )
@@ -240,3 +240,34 @@ def test_no_study_goes_on_with_a_cohort_that_an_earlier_release_compiled(site, m
     (version,) = cohorts.versions()
     assert cohorts.open(version) is None and cohorts.cohorts.open(version)
     assert cohorts.open(cohorts.current().version)
+
+
+def test_a_stated_date_gives_way_once_other_rows_are_loaded(site, tables):
+    def dates():
+        return {cohort(site).extract_date.isoformat(), site.registration().extract_date}
+
+    site.set(extract_date=datetime.date(2020, 1, 31))
+    for _ in range(2):
+        site.refresh()
+        assert dates() == {"2020-01-31"}
+    drop_a_patient(tables)
+    for _ in range(2):
+        site.refresh()
+        assert dates() == {site.restart().loader.store().index.written.isoformat()}
+    site.set(extract_date=datetime.date(2021, 1, 31))
+    assert dates() == {"2021-01-31"}
+
+
+def test_two_parts_that_have_just_been_opened_are_waited_for(site, tables):
+    (tables / f"{CONDITIONS}.parquet").unlink()
+    (tables / CONDITIONS).mkdir()
+    for name in "ab":
+        (tables / CONDITIONS / f"{name}.parquet").write_bytes(b"PAR1")
+    with pytest.raises(NotRefreshed) as raised:
+        cohort(site)
+    assert lasting_reason(raised.value) is None
+    with pytest.raises(TableError, match="unfinished"):
+        site.refresh()
+    with pytest.raises(NotRefreshed) as raised:
+        cohort(site)
+    assert "cannot be read" in lasting_reason(raised.value)

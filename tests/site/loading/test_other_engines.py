@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 
 import duckdb
@@ -17,6 +18,7 @@ from fedeffect.data.sources.site_folder import find_sources
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError
 from fedeffect.site import operator
 from fedeffect.site.loading import loader
+from fedeffect.site.tables import snapshots
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
 from tests.data.omop import hospitals
@@ -190,3 +192,23 @@ def test_a_delta_table_that_lacks_a_file_is_refused(held, tmp_path):
     Path(held.library.DeltaTable(held.flat.path).file_uris()[0]).unlink()
     with pytest.raises(TableError, match="Cannot read the Delta table"):
         Site(tmp_path / "home", held.flat)
+
+
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_after_an_upgrade_a_copy_is_made_again_once_and_only_of_the_same_rows(
+    held, tmp_path, monkeypatch, has_changed
+):
+    site = Site(tmp_path / "home", held.flat)
+    rows, reads = site.loader.current().rows, []
+    for module in (loader, snapshots):
+        monkeypatch.setattr(module, "LAYOUT", module.LAYOUT + 1)
+    monkeypatch.setattr(snapshots, "ingest", lambda *a, real=snapshots.ingest: reads.append(1) or real(*a))
+    if has_changed:
+        held.delete("stays", f"patient_id = {TABLES['stays']['patient_id'][3]}")
+    for _ in range(3):
+        with pytest.raises(NotRefreshed, match="site refresh") if has_changed else nullcontext():
+            site.restart().loader.look_if_due(nullcontext)
+            assert site.loader.current().rows == rows
+    assert len(reads) == (not has_changed or held.flat.is_unwatched) and len(site.loader.versions()) == 1
+    site.refresh()
+    assert site.loader.current().rows == rows - has_changed

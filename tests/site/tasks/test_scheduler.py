@@ -271,3 +271,13 @@ def test_a_pending_studys_spare_work_pauses_a_published_ones():
     scheduler.update([late, task("pending", need="spare", final=True)], 0)
     in_hand.append(scheduler.take(0, in_hand))
     assert [job.must_pause(in_hand, 0) for job in in_hand] == [True, False]
+
+
+def test_a_lacking_task_is_refused_only_on_the_reply_to_a_poll_that_asked_about_it():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    (job := scheduler.take(0)).state = "lacking"
+    scheduler.update([task("a")], 1)
+    assert (job.state, job.uncovered) == ("lacking", False)
+    scheduler.update([task("a")], 2, {("a", 0)})
+    assert (job.state, job.uncovered) == ("queued", True)

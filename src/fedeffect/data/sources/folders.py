@@ -6,6 +6,7 @@ import os
 import re
 import zlib
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import chain, islice
 from pathlib import Path
 from urllib.parse import unquote
@@ -111,13 +112,15 @@ def _is_copy(file: Path, other: Path) -> bool:
 
     if not filecmp.cmp(file, other, shallow=False):
         return False
-    if is_text(file):
-        return len({*_first_lines(file)[1:]}) > 1
-    with pq.ParquetFile(file) as parquet:
-        columns = (
-            column for batch in islice(parquet.iter_batches(_SAMPLE_ROWS), 1) for column in batch.columns
-        )
-        return any(len(column) > 1 and column[1:] != column[:-1] for column in columns)
+    with suppress(ValueError, EOFError, zlib.error):  # of an unfinished file, which its reader will explain
+        if is_text(file):
+            return len({*_first_lines(file)[1:]}) > 1
+        with pq.ParquetFile(file) as parquet:
+            columns = (
+                each for batch in islice(parquet.iter_batches(_SAMPLE_ROWS), 1) for each in batch.columns
+            )
+            return any(len(column) > 1 and column[1:] != column[:-1] for column in columns)
+    return False
 
 
 def _first_lines(file: Path) -> list[bytes]:

@@ -2,18 +2,21 @@
 
 A refresh copies the source, and then replaces the manifest, so a load that fails changes nothing. The node
 loads by itself only what needs nobody's word: a lone file, or the very parts that the manifest lists, when
-their copy is lost or the settings have changed. journal/refresh.md has the reasons.
+their copy is lost or the settings have changed. `State` decides, and journal/source-state.md has the reasons.
 """
 
-import datetime
 import fcntl
 import math
 import threading
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
+from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
+from msgspec import DecodeError
+from msgspec.json import decode, encode, format
 from msgspec.structs import replace
 
 from fedeffect.data.omop import cdm, store
@@ -27,20 +30,20 @@ from fedeffect.identity.home import write_file
 from fedeffect.site.access.budget import Aside
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.home import SiteHome
-from fedeffect.site.loading.changes import QUERY, Changes, lone_file
-from fedeffect.site.loading.manifest import Manifest, read_manifest, write_manifest
-from fedeffect.site.loading.stores import Stores, absent_tables
+from fedeffect.site.loading.changes import QUERY, Changes
+from fedeffect.site.loading.manifest import Manifest, Miscounted
+from fedeffect.site.loading.state import Failure, Look, State
+from fedeffect.site.loading.stores import Stores
 from fedeffect.site.omop.cohorts import allowance
-from fedeffect.site.tables.faults import TableFaults
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
 from fedeffect.site.tables.versions import LAYOUT
 from fedeffect.site.tasks.workspaces import threads
 
 Loaded = Snapshot | Store
+_LOST = FileNotFoundError, DecodeError, UnicodeDecodeError
 
 QUERY_EVERY_S = 3600.0
 """Between an idle site's looks at a database, each of which may read it all. A judgement."""
-_ADVICE = "The site takes no new study until `fedeffect site refresh` is run."
 
 
 class _Busy(TableError):
@@ -54,11 +57,10 @@ class Loader:
         self._home, self._policy = home, policy
         self._snapshots = Snapshots(home.snapshots_folder, dates=home.dates_file)
         self._stores = Stores(home.stores_folder)
-        self._changes, self._faults = Changes(), TableFaults()
-        self._lock = threading.Lock()
+        self._changes, self._lock = Changes(), threading.Lock()
         self._seen: Manifest | None = None
         self._looked_at = -math.inf
-        self._is_stopping = False
+        self._is_stopping = self._serves_unseen = False
         self._begun = self._ended = 0  # loads
 
     def source(self) -> Source:
@@ -72,36 +74,46 @@ class Loader:
                 "The site cannot see when this database changes. Set `max_age_hours` in [source] to how long "
                 "after a refresh its copy may serve, such as 30."
             )
-        return source
+        last = source.extract_date and self.state().accepted
+        is_outdated = last and last.is_omop and last.is_outdated and last.stated_date == source.extract_date
+        return replace(source, extract_date=None) if is_outdated else source
 
-    def manifest(self) -> Manifest | None:
-        manifest = read_manifest(self._home.manifest_file)
+    def state(self) -> State:
+        """A damaged file counts as absent, and so does what was noted of an earlier export."""
+        manifest, since, noted = None, None, State()
+        with suppress(*_LOST):
+            manifest = decode(self._home.manifest_file.read_bytes(), type=Manifest)
+        with suppress(*_LOST):
+            since, noted = decode(
+                self._home.source_state_file.read_bytes(), type=tuple[datetime | None, State]
+            )
         if manifest != self._seen:  # the same rows may have been given another date
             self._seen = manifest
             self._snapshots.reread()
-        return manifest
+        return replace(noted if since == (manifest and manifest.refreshed) else State(), accepted=manifest)
 
     def refresh(self, rows: Mapping[str, int] | None = None) -> Manifest:
         """Loads the source, once a database's locks allow. `rows` is as for `Manifest.check_rows`."""
+
+        def vet(found: Manifest) -> Manifest:
+            read.append(found)
+            found.check_rows(rows or {})
+            return replace(found, is_counted=bool(rows))
+
+        read: list[Manifest] = []
         with self._lock, self._alone(waits=True):
-            source = self.source()
+            self._note(lambda state: replace(state, awaits_count=state.awaits_count or bool(rows)))
             while True:
-                try:
-                    manifest = self._read(source)
-                    break
-                except TableLocked:
-                    continue
-                except Unreadable as error:
-                    with suppress(OSError):
-                        write_file(self._home.refresh_fault_file, error.reason.encode())
-                    raise
-            try:
-                manifest.check_rows(rows or {})
-            except TableError:
-                self._stores.prune([last.version] if (last := self.manifest()) else [])
-                raise
-            self._commit(manifest)
-            return manifest
+                with suppress(TableLocked):
+                    look = self._look(source := self.source())
+                    try:
+                        return self._load(source, look, vet)
+                    except TableError as error:
+                        if reason := _reason(error, is_whole=not (source.is_database or read)):
+                            failure = Failure(look.key, f"The last refresh failed. {error}", reason)
+                            refused = read[-1] if isinstance(error, Miscounted) else None
+                            self._note(partial(State.failed, failure=failure, miscounted=refused))
+                        raise
 
     def current(self, aside: Aside = nullcontext) -> Snapshot:
         """For a new study of a flat table. Raises `NotRefreshed`."""
@@ -117,48 +129,49 @@ class Loader:
 
     def recent(self) -> Loaded:
         """The same, but a database is taken to be as it was at the last look."""
-        source, manifest = self.source(), self.manifest()
-        if not (source.is_server and manifest and (loaded := self._serving(source, manifest))):
+        state, source = self.state(), self.source()
+        if not (source.is_server and (last := state.standing) and (loaded := self._serving(source, last))):
             return self._current()
-        if (source.is_unwatched or self._changes.were_found(manifest)) and not _is_young(source, manifest):
-            raise self._not_refreshed(manifest)
+        if (source.is_unwatched or self._changes.were_found(last)) and not _is_young(source, state):
+            raise state.refusal(omop.key_of(self._read_by(source)), _now(), is_seen=not source.is_unwatched)
         return loaded
 
     def look_if_due(self, aside: Aside) -> None:
         """Looks at a database every `QUERY_EVERY_S`, and remakes a copy that cannot serve. Call it often."""
-        source, manifest = self.source(), self.manifest()
+        state, source = self.state(), self.source()
         is_due = time.monotonic() >= self._looked_at + QUERY_EVERY_S
-        if (source.postgres and is_due) or not (manifest and self._serving(source, manifest)):
+        if (source.postgres and is_due) or not (state.standing and self._serving(source, state.standing)):
             self._current(aside)
+        elif _is_young(source, state) and state.standing.lone_file:
+            with suppress(TableError), aside():  # the young copy serves meanwhile
+                self._looked(source)
 
     def last(self) -> Loaded | None:
         """What was last loaded, whatever the source now is."""
-        manifest = self.manifest()
-        return self._copy(manifest) if manifest else None
+        return self._copy(manifest) if (manifest := self.state().accepted) else None
 
     def warning(self) -> str | None:
         """Why a node that has run would take no new study. Nothing is loaded."""
-        source, manifest = self.source(), self.manifest()
-        is_ready = (
-            self._changes.needs_no_refresh(source, manifest)
-            or (manifest and _is_young(source, manifest))
-            or not self._may_have_changed(source, manifest)
-        )
-        return None if is_ready else str(self._not_refreshed(manifest))
+        state, source = self.state(), self.source()
+        with suppress(Unreadable):  # which a check finds for itself
+            try:
+                if not _is_young(source, state):
+                    self._listed(source, state, self._look(source))
+            except NotRefreshed as error:
+                return str(error)
+        return None
 
     def is_omop(self) -> bool:
-        source, manifest = self.source(), self.manifest()
-        is_kept = manifest and _is_young(source, manifest) and manifest.settings == _settings(source, True)
-        return bool(is_kept) or omop.is_omop(source)
+        state, source = self.state(), self.source()
+        is_kept = state.standing and state.standing.settings == _settings(source, True)
+        return bool(is_kept and _is_young(source, state)) or omop.is_omop(source)
 
     def source_is_there(self) -> bool:
-        try:
-            self._changes.state(source := self.source())
-            if source.query:
+        with suppress(OSError, TableError):
+            if self._look(source := self.source()) and source.query:
                 signature(source)
-        except (OSError, TableError):
-            return False
-        return True
+            return True
+        return False
 
     def rest_from_now(self) -> Callable[[], bool]:
         """Gives whether no load has run since this call. One may take most of the site's memory."""
@@ -167,7 +180,7 @@ class Loader:
 
     @property
     def source_hangs(self) -> bool:
-        return self._changes.hangs
+        return self._changes.hangs and not self._serves_unseen
 
     def versions(self) -> list[str]:
         return self._snapshots.versions()
@@ -183,7 +196,7 @@ class Loader:
     def prune(self, keep: Collection[str]) -> bool:
         """Deletes every copy but these and the manifest's. False if some are in use, as during a load."""
         with suppress(_Busy), self._alone(waits=False):
-            if manifest := self.manifest():
+            if manifest := self.state().accepted:
                 self._snapshots.prune({*keep, manifest.version})
                 return self._stores.prune([manifest.version])
             return True
@@ -200,27 +213,51 @@ class Loader:
 
     def _current(self, aside: Aside = nullcontext) -> Loaded:
         """A query or a load of OMOP tables may take minutes, so it runs `aside`."""
-        is_slow = self.source().is_database or (self._seen and self._seen.is_omop)
-        with aside() if is_slow else nullcontext(), self._lock:
+        state, source = self.state(), self.source()
+        young = state.standing and _is_young(source, state) and self._serving(source, state.standing)
+        self._serves_unseen = bool(young)
+        if young:
+            return young
+        with aside() if source.is_database or (self._seen and self._seen.is_omop) else nullcontext():
+            return self._looked(source)
+
+    def _looked(self, source: Source) -> Loaded:
+        with self._lock:
             if self._is_stopping:
                 raise TableError("The site is stopping.")
-            source, manifest = self.source(), self.manifest()
-            loaded = manifest and self._serving(source, manifest)
-            if self._changes.needs_no_refresh(source, manifest):
-                is_same = manifest and self._changes.state(source) == manifest.state
-                return loaded if loaded and is_same else self._rebuilt(source, None)
-            if manifest and loaded and _is_young(source, manifest):
+            state, look = self.state(), self._look(source)
+            self._note_if_free(state, state.seen(look))
+            listed = self._listed(source, state, look)
+            if listed and (loaded := self._serving(source, listed)):
+                self._note_if_free(state, replace(state, failure=None))
                 return loaded
-            has_changed = self._may_have_changed(source, manifest)
-            self._looked_at = time.monotonic()
-            if has_changed:
-                raise self._not_refreshed(manifest)
-            return loaded or self._rebuilt(source, manifest)
+            if fault := state.fault(look.key, _now()):
+                raise fault
+            with self._alone(waits=False):
+                manifest = self._load_unasked(source, state.seen(look), look, listed)
+        if not (loaded := self._serving(source, manifest)):
+            raise TableError("The site's copy of its source was deleted as it was made.")
+        return loaded
 
-    def _may_have_changed(self, source: Source, manifest: Manifest | None) -> bool:
-        if source.is_unwatched:
-            return not (manifest and _is_young(source, manifest))
-        return self._changes.have_come(source, manifest)
+    def _look(self, source: Source) -> Look:
+        return self._changes.look(source, self._read_by(source))
+
+    def _read_by(self, source: Source) -> object:
+        return _settings(source, False), _settings(source, True), sorted(self._policy().omop_access().domains)
+
+    def _listed(self, source: Source, state: State, look: Look) -> Manifest | None:
+        """The manifest whose parts the source still has, or None for a lone file that is to be loaded."""
+        if state.needs_no_refresh(look):
+            return None
+        is_same = (last := state.standing) and (
+            _is_young(source, state)
+            if source.is_unwatched
+            else not self._changes.have_come(source, look.state, last)
+        )
+        self._looked_at = time.monotonic()
+        if not is_same:
+            raise state.refusal(look.key, _now(), is_seen=not source.is_unwatched)
+        return last
 
     def _serving(self, source: Source, manifest: Manifest) -> Loaded | None:
         """The manifest's copy, if it is sound and was made by these settings."""
@@ -229,59 +266,74 @@ class Loader:
     def _copy(self, manifest: Manifest) -> Loaded | None:
         return (self._stores.open if manifest.is_omop else self._snapshots.open)(manifest.version)
 
-    def _rebuilt(self, source: Source, listed: Manifest | None) -> Loaded:
-        """Loads the parts that are `listed`, or else a lone file."""
-        state = self._changes.state(source)
-        with self._alone(waits=False), self._faults.remembered(omop.key_of(state, source, listed)):
-            self._begun += 1
-            try:
-                manifest = self._read(source)
-            finally:
-                self._ended += 1
-            if listed:
-                if checksums(manifest.parts) != checksums(listed.parts) or self.manifest() != listed:
-                    raise self._not_refreshed(listed)
-                manifest = replace(manifest, refreshed=listed.refreshed)
-            self._commit(manifest)
-        if not (loaded := self._serving(source, manifest)):
-            raise TableError("The site's copy of its source was deleted as it was made.")
-        return loaded
+    def _load_unasked(self, source: Source, state: State, look: Look, listed: Manifest | None) -> Manifest:
+        def vet(found: Manifest) -> Manifest:
+            if checksums(found.parts) != checksums(listed.parts) if listed else found.state != look.state:
+                raise NotRefreshed("The source has changed since it was loaded.")
+            return (
+                replace(found, refreshed=listed.refreshed, is_counted=listed.is_counted) if listed else found
+            )
 
-    def _read(self, source: Source) -> Manifest:
-        """Copies the source, and lists what was read."""
-        began, policy, absent = _now(), self._policy(), tuple[str, ...]()
-        if is_omop := omop.is_omop(source):
-            made, state = self._stores.build(source, policy.omop_access(), allowance(policy.resources))
-            version, parts, absent = made.version, made.index.parts, absent_tables(made)
+        if self.state().seen(look) != state:
+            raise _Busy("A refresh has just run.")
+        self._begun += 1
+        try:
+            return self._load(source, look, vet)
+        except (Unreadable, NotRefreshed) as error:
+            failure = Failure(look.key, str(error), error.reason, _now())
+            self._note(lambda state: state.failed(failure))
+            raise (error if error.reason else state.failed(failure).refusal(look.key, _now())) from None
+        finally:
+            self._ended += 1
+
+    def _load(self, source: Source, look: Look, vet: Callable[[Manifest], Manifest]) -> Manifest:
+        """Copies the source. What `vet` refuses leaves no trace, and what it passes is accepted."""
+        began, policy, last, is_omop = _now(), self._policy(), self.state().accepted, omop.is_omop(source)
+        stated, vetted = self._home.source().extract_date, list[Manifest]()
+
+        def found(parts: tuple[Part, ...], state: object, absent: tuple[str, ...] = ()) -> None:
+            is_other = last and (last.is_outdated or checksums(last.parts) != checksums(parts))
+            manifest = Manifest(
+                refreshed=began,
+                parts=parts,
+                absent=absent,
+                is_omop=is_omop,
+                version="",
+                settings=_settings(source, is_omop),
+                state=None if state is None or (source.is_server and source.query) else omop.key_of(state),
+                lone_file=next(iter(look.chain), None),
+                born_ns=look.born_ns,
+                stated_date=stated,
+                is_outdated=bool(stated and last and last.stated_date == stated and is_other),
+            )
+            vetted.append(vet(manifest))
+
+        def found_tables(new: Store, state: object) -> None:
+            new.check(policy.omop_access())
+            found(new.index.parts, state, tuple(t.name for t in cdm.TABLES if t.name not in new.index.tables))
+
+        def found_rows(rows: int, state: object) -> None:
+            found(_flat_parts(source, rows, state), state)
+
+        if is_omop:
+            version = self._stores.build(source, allowance(policy.resources), found_tables).version
         else:
-            snapshot, state = self._snapshots.load(source, threads(policy.resources))
-            version, parts = snapshot.version, _flat_parts(source, snapshot, state)
-        return Manifest(
-            refreshed=began,
-            parts=parts,
-            absent=absent,
-            is_omop=is_omop,
-            version=version,
-            settings=_settings(source, is_omop),
-            state=None if state is None or source.query else omop.key_of(state),
-            lone_file=lone_file(source),
-        )
-
-    def _commit(self, manifest: Manifest) -> None:
-        write_manifest(self._home.manifest_file, manifest)
-        self._home.refresh_fault_file.unlink(missing_ok=True)
+            version = self._snapshots.load(source, threads(policy.resources), found_rows).version
+        write_file(self._home.manifest_file, format(encode(manifest := replace(vetted[-1], version=version))))
         self._looked_at = time.monotonic()
-        self._stores.prune([manifest.version])
+        self._stores.prune([version])
+        return manifest
 
-    def _not_refreshed(self, manifest: Manifest | None) -> NotRefreshed:
-        with suppress(OSError, UnicodeError):
-            reason = self._home.refresh_fault_file.read_text("utf-8")
-            return NotRefreshed(f"The last refresh failed. {reason} {_ADVICE}", reason)
-        if manifest is None:
-            return NotRefreshed(f"The source has not been loaded. {_ADVICE}")
-        when = f"{manifest.refreshed:%Y-%m-%d %H:%M} UTC"
-        has = "may have" if self.source().is_unwatched else "has"
-        return NotRefreshed(f"The source {has} changed since it was loaded at {when}. {_ADVICE}")
+    def _note(self, change: Callable[[State], State]) -> None:
+        """Only for the holder of the lock on loading."""
+        if (new := change(old := self.state())) != old:
+            since = new.accepted and new.accepted.refreshed
+            write_file(self._home.source_state_file, encode([since, replace(new, accepted=None)]))
+
+    def _note_if_free(self, old: State, new: State) -> None:
+        if new != old:
+            with suppress(_Busy, OSError), self._alone(waits=False):
+                self._note(lambda state: new if state == old else state)
 
     @contextmanager
     def _alone(self, *, waits: bool) -> Iterator[None]:
@@ -295,12 +347,19 @@ class Loader:
             yield
 
 
-def _now() -> datetime.datetime:
-    return datetime.datetime.now(datetime.UTC)
+def _now() -> datetime:
+    return datetime.now(UTC)
 
 
-def _is_young(source: Source, manifest: Manifest) -> bool:
-    return 0 <= (_now() - manifest.refreshed).total_seconds() < 3600 * (source.max_age_hours or 0)
+def _is_young(source: Source, state: State) -> bool:
+    return state.is_young(source.max_age_hours, _now())
+
+
+def _reason(error: TableError, *, is_whole: bool) -> str | None:
+    """What to tell studies. Files that were said to be whole are at fault, unless the system was."""
+    if isinstance(error, Unreadable):
+        return error.reason
+    return Unreadable("").reason if is_whole and not getattr(error.__context__, "errno", None) else None
 
 
 def _settings(source: Source, is_omop: bool) -> str:
@@ -312,19 +371,17 @@ def _settings(source: Source, is_omop: bool) -> str:
     return omop.key_of(store.RULES, cdm.TABLES, replace(source, accept=accept, extract_date=None))
 
 
-def _flat_parts(source: Source, snapshot: Snapshot, state: object) -> tuple[Part, ...]:
+def _flat_parts(source: Source, rows: int, state: object) -> tuple[Part, ...]:
     if source.is_server:
-        return (Part(name=QUERY, rows=snapshot.rows, checksum=omop.key_of(state)),)
+        return (Part(name=QUERY, rows=rows, checksum=omop.key_of(state)),)
     path, found = existing(source), files(source)
     if source.is_database:
-        parts: tuple[Part, ...] = (
-            Part(name=QUERY, rows=snapshot.rows, checksum=omop.key_of(digests(source))),
-        )
+        parts = [Part(name=QUERY, rows=rows, checksum=omop.key_of(digests(source)))]
     else:
-        parts = tuple(file_part(file, path, _rows(file) if found[1:] else snapshot.rows) for file in found)
+        parts = [file_part(f, path, _rows(f) if found[1:] else rows) for f in found]
     if signature(source) != state:
         raise TableError(f"{path} changed while it was read.")
-    return parts
+    return tuple(parts)
 
 
 def _rows(file: Path) -> int:

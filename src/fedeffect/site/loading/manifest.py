@@ -2,16 +2,17 @@
 
 import datetime
 from collections.abc import Mapping
-from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 
 from fedeffect.data.sources.files import Stamp
 from fedeffect.data.sources.parts import Part
-from fedeffect.data.sources.source import TableError
-from fedeffect.identity.home import write_file
+from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.study.spelling import unknown
+
+
+class Miscounted(Unreadable):
+    pass
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
@@ -29,6 +30,11 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """A hash of the source's state, if it has one that is quicker to get than its checksums."""
     lone_file: Stamp | None = None
     """If the source is one file."""
+    born_ns: int | None = None
+    is_counted: bool = False
+    stated_date: datetime.date | None = None
+    is_outdated: bool = False
+    """Whether that `extract_date` was first given for earlier rows."""
 
     def check_rows(self, expected: Mapping[str, int]) -> None:
         """Compares each table's rows with the count of the job that exported it. A flat table is ""."""
@@ -39,19 +45,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
             if table not in (*tables, *self.absent):
                 raise TableError(unknown("table", table, tables))
             if (found := sum(part.rows or 0 for part in self.parts if part.table == table)) != rows:
-                raise TableError(
+                raise Miscounted(
                     f"The table{f' {table}' * bool(table)} has {found:,} rows, and not {rows:,}. A file may "
-                    "be unfinished, or left over from an earlier export. Nothing was loaded."
+                    "be unfinished, or left over from an earlier export. Nothing was loaded.",
+                    reason="The site's last export does not have the number of rows that it should.",
                 )
-
-
-def read_manifest(path: Path) -> Manifest | None:
-    """None if there is none, or it is damaged."""
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Manifest)
-    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        return None
-
-
-def write_manifest(path: Path, manifest: Manifest) -> None:
-    write_file(path, msgspec.json.format(msgspec.json.encode(manifest)))

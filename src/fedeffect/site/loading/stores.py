@@ -2,22 +2,17 @@
 
 import shutil
 import tempfile
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
-from fedeffect.data.omop import cdm
-from fedeffect.data.omop.manifest import Access, Allowance
+from fedeffect.data.omop.manifest import Allowance
 from fedeffect.data.omop.store import Store, held
 from fedeffect.data.sources.source import Source
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
 
 _SCRATCH = "tmp"
-
-
-def absent_tables(store: Store) -> tuple[str, ...]:
-    return tuple(table.name for table in cdm.TABLES if table.name not in store.index.tables)
 
 
 class Stores:
@@ -46,8 +41,8 @@ class Stores:
                 self._open = None
                 shutil.rmtree(store.folder, ignore_errors=True)
 
-    def build(self, source: Source, access: Access, allowance: Allowance) -> tuple[Store, object | None]:
-        """As `loader.load`. Raises the fault of any table that studies may read."""
+    def build(self, source: Source, allowance: Allowance, vet: Callable[[Store, object], None]) -> Store:
+        """Keeps what `loader.load` gives, unless `vet` raises."""
         from fedeffect.data.omop import loader  # a site of a flat table never loads DuckDB
 
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
@@ -56,7 +51,7 @@ class Stores:
         with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self._folder) as parent:
             (folder := Path(parent, "store")).mkdir()
             new, state = loader.load(source, folder, allowance)
-            new.check(access)
+            vet(new, state)
             target = self._folder / new.version
             self.open(new.version)
             self.doubt()
@@ -68,7 +63,7 @@ class Stores:
         for path in (self._folder, self._folder.parent):
             sync_path(path)
         self._open = store = Store(target, new.index)
-        return store, state
+        return store
 
     def prune(self, keep: Collection[str]) -> bool:
         """False if one was left, since a cohort is being compiled from it."""

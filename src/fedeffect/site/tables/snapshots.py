@@ -35,6 +35,9 @@ from fedeffect.support.threads import Threads
 _MANIFEST, _SCRATCH = "manifest.json", "tmp"
 _ATTEMPTS = 3  # at reading a file that changes meanwhile; a judgement
 
+Vet = Callable[[int, object], None]
+"""Is given the number of rows and their `signature`. If it raises, no copy is kept and no date is spent."""
+
 
 def is_made_here(name: str) -> bool:
     """Whether `Snapshots` gives such names: to a version, a source's state, or a build in progress."""
@@ -145,19 +148,21 @@ class Snapshots:
     def current(self, aside: Callable[[], AbstractContextManager[None]] = nullcontext) -> Snapshot:
         """The source's rows as they are now, with nobody's word that they are whole."""
         with aside():
-            return self.load(self._source, self._threads)[0]
+            return self.load(self._source, self._threads)
 
-    def load(self, source: Source, threads: int) -> tuple[Snapshot, object]:
-        """Also gives the `signature` of the rows. Reads the source only if it differs from the last one."""
+    def load(self, source: Source, threads: int, vet: Vet = lambda rows, signed: None) -> Snapshot:
+        """Reads the source only if it differs from the last one."""
         self._source, self._threads = source, threads
         signed = self._signature()
         known = self._recorded(self._state_of(signed))
-        if not (snapshot := known and self.open(known)):
-            snapshot, signed = self._build(signed)
+        if snapshot := self.open(known) if known else None:
+            vet(snapshot.rows, signed)
+        else:
+            snapshot, signed = self._build(signed, vet)
             for earlier in self._folder.glob("*.state"):
                 earlier.unlink()
             (self._folder / f"{self._state_of(signed)}.state").write_text(snapshot.version)
-        return snapshot, signed
+        return snapshot
 
     def open(self, version: str) -> Snapshot | None:
         """The snapshot of that version, or None if it is gone or damaged."""
@@ -207,7 +212,7 @@ class Snapshots:
         noted = record.read_bytes() if record.exists() else None
         return next((version for version in self.versions() if version.encode() == noted), None)
 
-    def _build(self, signed: object) -> tuple[Snapshot, object]:
+    def _build(self, signed: object, vet: Vet) -> tuple[Snapshot, object]:
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         for left in self._folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
             shutil.rmtree(left)
@@ -221,6 +226,7 @@ class Snapshots:
                 manifest, queried = ingest(self._source, scratch, pool)
                 before, signed = signed, queried or self._signature()
                 if queried or signed == before:
+                    vet(manifest.rows, signed)
                     return self._keep(scratch, manifest, pool), signed
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 

@@ -172,7 +172,7 @@ class Responder:
             except OSError:  # the cached files only save time, and a full disk must not keep a site out
                 self._offers = {key: profiled(Workspace(lent.folder))}
             give_back()  # a new table has been read
-        extract = extract_of(table, self._home.pin_secret())
+        self._studied, extract = None, extract_of(table, self._home.pin_secret())
         source = self.loader.source()
         offer = replace(
             self._offers[key], declared=declarations_of(source), guesses=loading_guesses(table, source)

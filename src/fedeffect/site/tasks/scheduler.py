@@ -182,11 +182,16 @@ class Scheduler:
                 job.state = "queued"
 
     def update(
-        self, tasks: Iterable[Task], asked_at: float, covered: Collection[str] = (), decisions: str = ""
+        self,
+        tasks: Iterable[Task],
+        asked_at: float,
+        uncovered: Collection[tuple[str, int]] = (),
+        decisions: str = "",
     ) -> None:
         """Take a full list of tasks, oldest study first, from a poll that was sent at `asked_at`.
 
-        `decisions` is the digest of the hospital's log.
+        `uncovered` has each study and round that this very poll said were lacking, and that no other machine
+        may have. `decisions` is the digest of the hospital's log.
         """
         self._decisions = decisions
         before, self.jobs = self.jobs, {}
@@ -196,7 +201,7 @@ class Scheduler:
             job.task = task
             if job.state == "answered" and asked_at >= job.not_before:
                 job.state = "queued"  # its coordinator was lost before the round closed
-            if job.state == "lacking" and asked_at > job.not_before and task.study not in covered:
+            if job.state == "lacking" and asked_at > job.not_before and (task.study, task.round) in uncovered:
                 job.state, job.uncovered = "queued", True
             if job.state == "waits_to_seal" and job.begun_in != circumstances(task.committee, decisions):
                 job.state = "queued"

@@ -8,7 +8,7 @@ import dataclasses
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
@@ -16,6 +16,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from fedeffect.cohort.flat.selection import SMALL_ARM
+from fedeffect.data.sources.source import TableError
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import write_file
 from fedeffect.site.access.coordinators import Coordinators
@@ -284,7 +285,8 @@ class Worker:
         ready_at = time.monotonic()
         try:
             if job.task.pin is None:
-                await self.declare()
+                with suppress(TableError) if envelope.kind == "refusal" else nullcontext():
+                    await self.declare()
             outcome = await self._send(job, envelope)
         except Recalled as recall:
             state, outcome = "queued", str(recall)
