@@ -22,7 +22,7 @@ from fedeffect.site.copies import check_folder
 from fedeffect.site.decisions.policies import NARROWED
 from fedeffect.site.decisions.store import DecisionStore
 from fedeffect.site.declarations_file import FILE_NAME
-from fedeffect.site.declaring import column_guesses, loading_guesses, write_draft
+from fedeffect.site.declaring import column_guesses, is_edited, loading_guesses, write_draft
 from fedeffect.site.findings import Finding
 from fedeffect.site.home import SiteHome
 from fedeffect.site.loading.loader import Loader
@@ -72,6 +72,7 @@ def _drafted(home: SiteHome, guesses: Sequence[Guess]) -> Iterator[Finding]:
         return
     if draft:
         advice = f"Correct {draft}, and rename it to {FILE_NAME}. Until then, results list these as guesses."
+        advice += " The draft has your edits, so delete it if you want a new one." * is_edited(home.path)
         settings = len({each.setting for each in guesses})
         yield Finding("note", None, f"Two readings fit the data in {settings:,} of its settings. {advice}")
 

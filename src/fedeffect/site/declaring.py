@@ -15,6 +15,7 @@ from fedeffect.dictionary.declarations import Declarations
 from fedeffect.dictionary.guesses import Guess
 from fedeffect.dictionary.lines import assignment, dotted
 from fedeffect.dictionary.usual_names import SEX, is_named_for
+from fedeffect.exact.message import sha256
 from fedeffect.identity.home import write_file
 from fedeffect.messages.cohort.guesses import doubts, guess
 from fedeffect.messages.protocol import Limits
@@ -32,6 +33,7 @@ _PREFACE = f"""\
 # Correct the lines, fill in those that begin with "# " if you can, and rename this file to {FILE_NAME}.
 # Delete any line that you cannot vouch for. Results then go on listing it as a guess.
 """
+_SEAL = b"\n# `site check` replaces this draft only while it is unedited, as it tells by "
 _UNSAFE = {
     "blanks": "Many cells of {!r} are blank, which may mean no. A study that depends on that is refused.",
     "constant": "Column {!r} has one value, as if unrecorded. A study that depends on it may be refused.",
@@ -78,8 +80,25 @@ def column_guesses(table: Snapshot, source: Source, policy: Policy) -> Iterator[
             yield found if is_safe else replace(found, value=None, sentence=_UNSAFE[doubt].format(column))
 
 
+def is_edited(home: Path) -> bool:
+    """Whether there is a draft that holds the hospital's own work."""
+    if not (home / DRAFT_NAME).exists():
+        return False
+    draft = (home / DRAFT_NAME).read_bytes()
+    return draft != _sealed(draft.rpartition(_SEAL)[0])
+
+
+def _sealed(text: bytes) -> bytes:
+    return text + _SEAL + sha256(text)[:16].encode() + b"\n"
+
+
 def write_draft(home: Path, guesses: Sequence[Guess]) -> Path | None:
-    """What is declared already, and a line for each guess. With no guess there is no draft."""
+    """What is declared already, and a line for each guess. With no guess there is no draft.
+
+    One that `is_edited` is left as it is.
+    """
+    if is_edited(home):
+        return home / DRAFT_NAME if guesses else None
     if not guesses:
         (home / DRAFT_NAME).unlink(missing_ok=True)
         return None
@@ -92,7 +111,7 @@ def write_draft(home: Path, guesses: Sequence[Guess]) -> Path | None:
         choices = _CHOICES.get(each.setting.rpartition(".")[2])
         comment = " ".join([*each.sentence.split(), *([f"Write {choices}."] if choices else [])])
         parts.append(f"# {comment}\n{'' if each.value else '# '}{each.line}\n")
-    write_file(home / DRAFT_NAME, "\n".join(filter(None, parts)).encode())
+    write_file(home / DRAFT_NAME, _sealed("\n".join(filter(None, parts)).encode()))
     return home / DRAFT_NAME
 
 
