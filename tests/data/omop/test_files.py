@@ -189,8 +189,6 @@ def test_tables_may_be_txt_files_and_a_note_is_no_table(tmp_path, database):
     ("name", "text"),
     [
         ("concept_relationship.csv", "concept_id_1,concept_id_2,relationship_id\n1,2,Maps to\n"),
-        ("concept_relationship.csv", "1,2,Maps to,19700101,20991231,\n" * 9),
-        ("concept_relationship.csv.7z", "7z"),
         ("CONCEPT_SYNONYM.csv", "concept_id,concept_synonym_name,language_concept_id\n1,x,2\n"),
         ("concept_counts.csv", "concept_id,records\n1,2\n"),
     ],
@@ -201,6 +199,18 @@ def test_another_table_is_no_part_of_an_absent_one(tmp_path, database, name, tex
     (folder / "concept.parquet").unlink()
     (folder / name).write_text(text)
     assert compiled(folder, tmp_path).rows == 30
+
+
+@pytest.mark.parametrize(
+    ("ending", "text"), [("csv", "1,2,Maps to,19700101,20991231,\n" * 9), ("csv.7z", "7z")]
+)
+def test_mappings_with_no_header_or_in_an_archive_are_named_as_such(tmp_path, database, ending, text):
+    folder = database.write(tmp_path / "cdm")
+    (folder / "concept.parquet").unlink()
+    (folder / f"concept_relationship.{ending}").write_text(text)
+    with pytest.raises(TableError, match=f"concept_relationship.{ending}") as raised:
+        compiled(folder, tmp_path)
+    assert "table concept " not in str(raised.value)
 
 
 def test_tables_that_change_while_they_are_loaded_make_no_cohort(tmp_path, database, monkeypatch):

@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 
 from fedeffect.data.omop.manifest import Access
-from fedeffect.data.sources.source import Unreadable
+from fedeffect.data.sources.source import TableError, Unreadable
 from tests.data.omop import hospitals
 from tests.data.omop import records as cdm
 from tests.data.omop.test_every_form import CONDITIONS
@@ -128,3 +128,29 @@ def test_a_part_is_asked_about_where_dates_were_shifted_past_2099(tmp_path, data
     save(rows[1::2], folder / "clinics.csv")
     with pytest.raises(Unreadable, match="clinics"):
         cdm.compiled(folder, tmp_path)
+
+
+def vocabulary_rows(database, table):
+    maps = {"concept_id_1": [45_000_001, 45_000_002], "concept_id_2": 30, "relationship_id": "Maps to"}
+    return pd.DataFrame(maps) if table == "concept_relationship" else database.table(table).to_pandas()
+
+
+@pytest.mark.parametrize("place", ["{}_1.csv", "{}_local.parquet", "{}_20240131.csv.zip"])
+@pytest.mark.parametrize("table", ["concept", "concept_ancestor", "concept_relationship"])
+def test_a_part_of_the_vocabulary_is_asked_about_and_a_copy_is_not(tmp_path, database, clean, table, place):
+    folder, rows = database.write(tmp_path / "cdm"), vocabulary_rows(database, table).drop_duplicates()
+    save(rows, folder / f"{table}.parquet")
+    save(rows[-1:], folder / place.format(table))
+    save(vocabulary_rows(database, "concept").assign(concept_id=2_000_000_001), folder / "CONCEPT_CPT4.csv")
+    assert cdm.compiled(folder, tmp_path, hospitals.STUDY).rows == clean.rows
+    save(rows[:-1], folder / f"{table}.parquet")
+    with pytest.raises(Unreadable, match=place.format(table)):
+        cdm.compiled(folder, tmp_path)
+
+
+def test_mappings_that_cannot_be_read_are_not_taken_for_absent(tmp_path, database):
+    file = database.write(tmp_path / "cdm") / "concept_relationship.parquet"
+    save(vocabulary_rows(database, file.stem), file)
+    file.write_bytes(file.read_bytes()[:200])
+    with pytest.raises(TableError, match=file.name):
+        cdm.compiled(file.parent, tmp_path)

@@ -277,3 +277,24 @@ def test_a_partition_may_be_empty_but_a_job_that_was_left_unfinished_is_named(tm
     part(tmp_path / "t/year=2/_temporary/0/task/0.parquet", 70)
     with pytest.raises(TableError, match="_temporary is left over"):
         snapshot_of(tmp_path / "t")
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+@pytest.mark.parametrize(
+    ("name", "parts"),
+    [
+        ("admissions_2026-0{day}-28.parquet", [1, 1]),
+        ("data_{part}.parquet", [8, 4]),
+        ("export_date=2026-0{day}-28/part-{part}.parquet", [2, 3]),
+        ("ward={part}/day={day}/rows.parquet", [6, 6]),
+    ],
+)
+def test_a_second_export_is_known_whatever_its_files_are_named(tmp_path, name, parts, is_repeat):
+    for day, count in enumerate(parts, 1):
+        labs = np.random.default_rng(0 if is_repeat else day).integers(0, 90, (4000, 3))
+        rows = pd.DataFrame(labs).add_prefix("lab_").assign(fell=falls(day))[: 3800 + 100 * day]
+        for at in range(count):
+            (file := tmp_path / "t" / name.format(day=day, part=at)).parent.mkdir(parents=True, exist_ok=True)
+            rows[at::count].to_parquet(file, index=False)
+    with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
+        assert snapshot_of(tmp_path / "t").rows > 5900

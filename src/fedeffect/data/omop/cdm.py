@@ -177,7 +177,6 @@ RELATIONSHIP = CdmTable(
         "withdrawn": Field("invalid_reason", "text", True),
     },
     is_vocabulary=True,
-    is_extra=True,
 )
 VOCABULARY = CdmTable(
     "vocabulary",

@@ -34,6 +34,7 @@ _NUMBERED = re.compile(r"(([ ._-]*(part|chunk|of)[ ._-]*|[._-]*)\d+(?!\d))+")  #
 _ARCHIVES = {"zip", "7z", "bz2", "xz", "zst", "lz4", "gz", "tar", "tgz"}
 _OTHER_FORMATS = {"xls", "xlsx", "sas7bdat", "xpt", "dta", "sav", "rds", "feather", "orc", "avro"}
 _DATED = re.compile(r"(?<!\d)(19|20)\d\d[._-]?[01]\d[._-]?[0-3]\d")
+_CPT4 = "concept_cpt4"  # which comes with Athena's tables, for its own tool to merge
 _MOST_FOLDERS, _LOOKED_INTO = 100, 50  # other folders, and files in each; judgements
 
 
@@ -75,7 +76,7 @@ def _stamps(folder: Path) -> dict[str, list[Stamp]]:
 
 
 def strays(folder: Path, tables: dict[str, list[Path]]) -> list[Stray]:
-    """The files that are not among those `tables`, at any depth, but may hold some patients' records."""
+    """The files that are not among those `tables`, at any depth, but may hold rows that one lacks."""
     read = {file.relative_to(folder).parts[0] for files in tables.values() for file in files}
     found = []
     for file in _others(folder, read):
@@ -86,8 +87,12 @@ def strays(folder: Path, tables: dict[str, list[Path]]) -> list[Stray]:
             shown = glimpses.tables_shown(version := stamp(file))
             if shown is None:
                 shown = frozenset([named[1]] if named and _SUFFIX.search(file.name) else ())
-            for name in sorted(each for each in shown & _NAMES.keys() if "person" in _NAMES[each].fields):
-                found.append(Stray(name, version, top, is_plain and named is not None and named[1] == name))
+            for name in sorted(shown & _NAMES.keys()):
+                is_named = named is not None and named[1] == name
+                if "person" in _NAMES[name].fields or (
+                    is_named and _NAMES[name].key and _CPT4 not in top.lower()
+                ):
+                    found.append(Stray(name, version, top, is_plain and is_named))
     return found
 
 

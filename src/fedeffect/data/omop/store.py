@@ -26,7 +26,7 @@ from fedeffect.support import checked
 from fedeffect.support.disk import locked
 
 INDEX = "index"
-RULES = 1
+RULES = 2
 """Of loading. A release that could make another store of the same source raises it."""
 
 

@@ -8,7 +8,7 @@ import json
 import re
 import shutil
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -56,6 +56,9 @@ def check(engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stra
     """A file is judged by what it would add to each concept, however much else it repeats."""
     if not (strays := [each for each in strays if each.table == table.name]):
         return
+    if table.is_vocabulary:
+        _check_vocabulary(engine, tables, table, strays, source)
+        return
     compared = _compare(engine, tables, table, strays, source)
     added = Among("concept", "SELECT concept FROM compared WHERE is_known AND NOT is_matched")
     held = _records(table, tables.read(table, added if table.is_coded else None, fields=_identity(table)))
@@ -72,14 +75,27 @@ def check(engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stra
     engine.run("DROP TABLE compared")
 
 
-def _compare(
+def _check_vocabulary(
     engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stray], source: Source
-) -> list[_Compared]:
-    """It leaves the table `compared`. A day's difference is none, since the file may be on another clock."""
-    if not strays:
-        return []
+) -> None:
+    """One row that it lacks may hold a concept of many patients."""
+    names = [name for name, field in table.fields.items() if not field.is_optional]
+    _load(engine, table, names, strays, source)
+    own = tables.read(table, Among(names[0], f"SELECT {names[0]} FROM strayed"), fields=names)
+    is_used = (
+        f"kind IN {(*cdm.MAPPINGS, cdm.AS_VALUE)}" if table is cdm.RELATIONSHIP else f"{names[0]} IS NOT NULL"
+    )
+    lacking = f"SELECT stray FROM strayed ANTI JOIN {own} USING ({', '.join(names)}) WHERE {is_used} LIMIT 1"
+    for (at,) in engine.rows(lacking):
+        raise folder.misplaced(table.name, Path(strays[at].version.path))
+
+
+def _load(
+    engine: Engine, table: cdm.CdmTable, names: Iterable[str], strays: list[Stray], source: Source
+) -> None:
+    """Puts these fields of the strays in the table `strayed`."""
     lenient = cdm.CdmTable(
-        table.name, {name: table.fields[name]._replace(is_optional=True) for name in _identity(table) if name}
+        table.name, {name: table.fields[name]._replace(is_optional=True) for name in names}
     )
     spelling = fields.Spelling.of(source)
 
@@ -91,17 +107,26 @@ def _compare(
     engine.run("DROP TABLE IF EXISTS strayed")
     engine.append("strayed", pa.schema(fields.types(lenient) | {"stray": pa.int64()}).empty_table())
     for at, stray in enumerate(strays):
-        place = Path(stray.version.path)
+        place, is_sampled = Path(stray.version.path), table.is_vocabulary or not stray.is_alongside
         for file in _readable(place, engine):
             try:
                 added = 0
                 for batch in FileReader(file, table, source, place).batches():
                     fields.check_columns(table, batch, place)
-                    if (added := added + add(at, batch)) >= _ROWS and not stray.is_alongside:
+                    if (added := added + add(at, batch)) >= _ROWS and is_sampled:
                         break
             except TableError:
                 if stray.is_alongside:
                     raise folder.misplaced(table.name, Path(stray.version.path)) from None
+
+
+def _compare(
+    engine: Engine, tables: Tables, table: cdm.CdmTable, strays: list[Stray], source: Source
+) -> list[_Compared]:
+    """It leaves the table `compared`. A day's difference is none, since the file may be on another clock."""
+    if not strays:
+        return []
+    _load(engine, table, filter(None, _identity(table)), strays, source)
     strayed = Among("person", "SELECT person FROM strayed")
     own = _records(table, tables.read(table, strayed, fields=_identity(table)))
     people = tables.read(cdm.PERIOD if table is cdm.PERSON else cdm.PERSON, strayed, fields=["person"])

@@ -104,7 +104,12 @@ def _batches(run: _Run, names: list[str]) -> Iterator[Any]:
 
 
 def _hashes(pieces: Sequence[Any]) -> Keys:
-    return np.concatenate([text_hashes(each.cast(pa.string()).fill_null("")) for each in pieces])
+    def hashed(cells: Any) -> Keys:
+        if pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type):
+            return mix(cells.cast(pa.float64(), safe=False).fill_null(np.nan).to_numpy().view(np.uint64))
+        return text_hashes(cells.cast(pa.string()).fill_null(""))
+
+    return np.concatenate([*map(hashed, pieces)])
 
 
 def _row_hashes(columns: Sequence[Keys]) -> Keys:

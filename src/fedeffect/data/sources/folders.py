@@ -21,7 +21,7 @@ COPY_MARK = re.compile(
 _PARTS_OF_A_DATE = ("quarter", "month", "week", "day", "hour")
 _SAMPLE_ROWS, _ENDING_BYTES = 4096, 1 << 16
 _RUN = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}")
-_MOST_COMPARED = 4  # partitions; a judgement
+_MOST_COMPARED = 5  # folders; a judgement
 _FINISHED = "_SUCCESS"
 _BLANK_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
@@ -78,22 +78,24 @@ def check(folder: Path, files: Sequence[Path], suffixes: tuple[str, ...] = PARQU
             )
 
 
-def check_runs(files: Sequence[Path]) -> None:
-    """pandas and Spark name each run's files afresh, so a second export lands beside the first."""
+def check_runs(folder: Path, files: Sequence[Path]) -> None:
+    """A second export lands beside the first, as other files or as other partitions."""
     from fedeffect.data.sources.exports import is_repeated
 
     runs: dict[Path, dict[str, list[Path]]] = {}
     for file in sorted(files, key=os.path.getmtime):
-        if (run := _RUN.search(file.name)) and not is_text(file):
-            runs.setdefault(file.parent, {}).setdefault(run[0], []).append(file)
-    for beside in islice(([*each.values()] for each in runs.values() if len(each) > 1), _MOST_COMPARED):
-        # DuckDB names each file afresh, so one export may be any number of these runs.
+        for depth, name in enumerate(names := file.relative_to(folder).parts):
+            run = found[0] if (found := _RUN.search(name)) else name  # as pandas and Spark name a run's files
+            runs.setdefault(folder.joinpath(*names[:depth]), {}).setdefault(run, []).append(file)
+    several = ((inner, [*each.values()]) for inner, each in runs.items() if len(each) > 1)
+    for inner, beside in islice(several, _MOST_COMPARED):
+        # One export may be any number of these runs.
         cuts = sorted({1, len(beside) // 2, len(beside) - 1}) if len(beside) > 2 else []
         pairs = [([*chain(*beside[:cut])], [*chain(*beside[cut:])]) for cut in cuts]
         pairs += [(each, beside[-1]) for each in (beside[0], *beside[1:-1][-1:])]
         if any(is_repeated(*pair) for pair in pairs):
             raise Unreadable(
-                f"Files in {beside[0][0].parent} repeat most of the rows of older ones, as when a table is "
+                f"Files in {inner} repeat most of the rows of older ones, as when a table is "
                 "exported twice to one folder. Empty the folder, and export it once. If all its rows are "
                 'current, add `accept = ["repeated parts"]` to [source].'
             )

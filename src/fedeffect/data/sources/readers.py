@@ -302,6 +302,6 @@ def _has_text_dictionary(chunk: Any) -> bool:
 def _parquet_folder(folder: Path, files: Sequence[Path], source: Source) -> Iterator[RowRange]:
     folders.check(folder, files)
     if "repeated parts" not in source.accept:
-        folders.check_runs(files)
+        folders.check_runs(folder, files)
     for file in files:
         yield _ParquetFile(file, folders.partition(file.relative_to(folder)))
