@@ -111,8 +111,8 @@ class MomentPlan:
         return noise / np.minimum(self.usual_odds, 1.0)
 
     def parts(self) -> tuple[Part, ...]:
-        """The products are sent as a triangle. "Absent" counts the patients of the sites that lack either
-        of two measures."""
+        """The products are sent as a triangle. "Absent" counts each arm's patients at the sites that lack
+        either of two measures, and its first entry counts them at all sites."""
         size = self.terms.size
         owners = len(self.terms.side_of_owner)
         return (
@@ -120,7 +120,7 @@ class MomentPlan:
             part("proxy even", np.full(math.comb(self.terms.linear + 1, 2), self.even_noise)),
             part("proxy gap", self.gap_noise[:, None] * np.ones(size)),
             part("proxy squared weights", np.full(2, HEAVIEST * HEAVIEST / CLIP_FACTOR)),
-            part("proxy absent", np.full((owners, owners), NOISE * owners)),
+            part("proxy absent", np.full((2, owners, owners), NOISE * owners)),
         )
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from fedeffect.designs import plan as default
 from fedeffect.designs.proxies.moments import MomentPlan, Moments
 from fedeffect.designs.proxies.subgroups import Bridged, bridged_subgroups
-from fedeffect.designs.proxies.terms import CONSTANT
+from fedeffect.designs.proxies.terms import CONSTANT, Terms
 from fedeffect.exact.maths import Floats, total
 from fedeffect.exact.message import Message
 from fedeffect.messages.request import header_of, with_header
@@ -60,14 +60,21 @@ def _moments(plan: MomentPlan, totals: Sequence[Total]) -> Moments:
     squares = np.maximum(counted.sums("proxy squared weights"), weights * weights / patients)
     rows = weights * weights / (squares + counted.variances("proxy gram")[:, 0])
 
-    shares = np.maximum(1 - counted.surely("proxy absent") / total(patients), _LEAST_SHARE)
-    shares = ((shares + shares.T) / 2)[terms.owner[:, None], terms.owner]
-    gap = counted.sums("proxy gap") / (weights[:, None] * shares[CONSTANT])
+    absent, everyone = counted.surely("proxy absent"), counted.sums("proxy absent")[:, :1, :1].clip(1.0)
+    absent[:, 0, 0] = 0.0
+    shares, of_both = _having(terms, absent / everyone), _having(terms, total(absent, 0) / total(everyone, 0))
+    gap = counted.sums("proxy gap") / (weights[:, None] * shares[:, CONSTANT])
 
-    sums = _symmetric(counted.sums("proxy even"), terms.linear) / shares[: terms.linear, : terms.linear]
+    sums = _symmetric(counted.sums("proxy even"), terms.linear) / of_both[: terms.linear, : terms.linear]
     count = float(np.clip(sums[CONSTANT, CONSTANT], 1.0, total(patients)))
     even = Moments.of_even_sums(sums, count * count / (count + counted.variances("proxy even")[0]), terms)
     return Moments(gram / (weights[:, None, None] * shares), gap, np.maximum(rows, 1.0), even)
+
+
+def _having(terms: Terms, lacking: Floats) -> Floats:
+    """For each two terms, the share of the patients whose sites have both."""
+    shares = np.maximum(1 - (lacking + lacking.swapaxes(-1, -2)) / 2, _LEAST_SHARE)
+    return shares[..., terms.owner[:, None], terms.owner]
 
 
 def _symmetric(triangle: Floats, size: int) -> Floats:

@@ -15,6 +15,7 @@ from fedeffect.messages.score.plan import (
     CLIP_FACTOR,
     FINE_EDGES,
     LATE,
+    LEAST_NOISE,
     Heaviest,
     Measure,
     OutcomePlan,
@@ -51,10 +52,23 @@ class Modelled:
     """For survival: the rows with an event, and (3, those rows) terms of `sealed.SLOPE` and the next two."""
     uncarried: Floats | None = None
     """For survival, (4, arms): the site's factors for `sealed.MEMBERS` and the three that follow it."""
+    unbounded: "Modelled | None" = None
+    """The same before its means were held within the outcome's reach, if weights for blanks magnify them."""
 
     def take(self, rows: Places | slice) -> "Modelled":
         means = self.means[:, rows] if isinstance(rows, slice) else self.means.take(rows, axis=1)
-        return Modelled(means, self.residual[rows], self.recorded[rows])
+        unbounded = self.unbounded and self.unbounded.take(rows)
+        return Modelled(means, self.residual[rows], self.recorded[rows], unbounded=unbounded)
+
+    def for_means(self, measure: Measure) -> "Modelled":
+        """With as much of the `unbounded` means as the noise on that measure's sums has room for."""
+        what = measure.outcome_plan
+        room = (
+            float(measure.if_even.score_noise.min()) / measure.plan.rows_each / 2 if self.unbounded else 0.0
+        )
+        if not self.unbounded or room <= max(what.reach, LEAST_NOISE):
+            return self
+        return replace(self.unbounded, means=self.unbounded.means.clip(what.mean - room, what.mean + room))
 
 
 def untimed_outcome(
@@ -75,7 +89,7 @@ def recording_weights(what: OutcomePlan, treated: Mask, known: Mask, chances: Fl
 
 
 def modelled_means(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Named:
-    members = rows.members
+    members, outcome = rows.members, outcome.for_means(measure)
     weights = rows.weights * outcome.recorded
     if measure.has_sum_bounds:
         members, weights, sums = _within_bounds(measure, rows, outcome, weights)

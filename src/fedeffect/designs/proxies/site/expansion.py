@@ -40,6 +40,11 @@ class BridgeRows:
     """The share of a row's weight with which it stands for patients of the other arm."""
     even_share: Floats
     """That with which it stands for itself."""
+    room: Floats
+    """(2, n): its share in each arm's moments, which is the least chance that a proxy is recorded.
+
+    A limit would cut only the rows that have the value, whose terms are magnified, and so skew the moments.
+    """
 
 
 class Expansion:
@@ -56,6 +61,7 @@ class Expansion:
         counts = np.count_nonzero(known, axis=1)
         self.usable: Mask = np.append(True, counts[1:] >= min(_FEW_VALUES, _FEW_SHARE * stop))
         self._filled = counts / stop
+        self.has_blanks = bool((self._filled[1:] < 1).any())
 
         squares = total(np.square(in_own_arm(residuals, block.treated)))
         squares += _SHARED_ROWS * np.square([shared[name] for name in self._models])
@@ -75,10 +81,12 @@ class Expansion:
         treated = block.treated
         residuals, known = self._residuals(block, fitted)
         residuals /= self.scales[:, None]
-        recorded = np.ones(known.shape)
+        recorded, room = np.ones(known.shape), np.ones((2, len(treated)))
         for owner, measure in enumerate(layout.measures, 1):
-            chance = self._chance(owner, fitted.means.get(measure.recorded_model), treated)
-            recorded[owner] = (known[owner] & self.usable[owner]) / chance
+            chances = self._chances(owner, fitted.means.get(measure.recorded_model))
+            recorded[owner] = (known[owner] & self.usable[owner]) / in_own_arm(chances, treated)
+            if self.usable[owner]:
+                room = np.minimum(room, chances)
 
         terms = np.empty((2, layout.size, len(treated)))
         terms[:, OUTCOME] = residuals[:, 0]
@@ -91,11 +99,13 @@ class Expansion:
             factor = recorded[owner] if index is None else recorded[owner] * indices[index]
             terms[:, at] = hermite(residuals[:, owner].clip(-reach, reach), degree) * factor
 
-        outcome_recorded = block.known / self._chance(0, fitted.means.get("observed"), treated)
+        outcome_recorded = block.known / in_own_arm(self._chances(0, fitted.means.get("observed")), treated)
         other_chance = np.where(treated, 1 - fitted.propensity, fitted.propensity)
         heaviest = HEAVIEST * in_own_arm(self.plan.usual_odds, treated)
         odds_share = np.minimum(other_chance, heaviest / np.maximum(fitted.weights, heaviest))
-        return BridgeRows(terms, recorded, outcome_recorded, odds_share, 1 / np.maximum(fitted.weights, 1.0))
+        return BridgeRows(
+            terms, recorded, outcome_recorded, odds_share, 1 / np.maximum(fitted.weights, 1.0), room
+        )
 
     def _together(self, block: Block, fitted: Fitted) -> Floats:
         """(2, owners, owners): by how much two measures' weights overstate their product, in each arm.
@@ -103,7 +113,7 @@ class Expansion:
         One blood test may give a proxy on each side, and then they are blank together.
         """
         sides = self.plan.terms.side_of_owner
-        if (self._filled[1:] == 1).all():
+        if not self.has_blanks:
             return np.ones((2, len(sides), len(sides)))
         rows = self(block, fitted)
         weights = fitted.weights * rows.outcome_recorded * rows.odds_share
@@ -112,10 +122,11 @@ class Expansion:
         together = pairs / np.maximum(pairs[:, :1, :1], 1e-9)
         return np.where((sides[:, None] != sides) & (pairs > 0), np.maximum(together, _LEAST_CHANCE), 1.0)
 
-    def _chance(self, owner: int, modelled: Floats | None, treated: Mask) -> Floats:
+    def _chances(self, owner: int, modelled: Floats | None) -> Floats:
+        """Of having a value, in each arm."""
         filled = self._filled[owner]
-        chance = filled if modelled is None else in_own_arm(modelled, treated)
-        return np.maximum(chance, max(_LEAST_CHANCE * filled, 0.01))
+        chances = np.full((2, 1), filled) if modelled is None else modelled
+        return np.maximum(chances, max(_LEAST_CHANCE * filled, 0.01))
 
     def _means(self, fitted: Fitted) -> Floats:
         """(2, owners, n), with the outcome as the first owner."""

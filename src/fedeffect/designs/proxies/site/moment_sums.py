@@ -35,6 +35,8 @@ class MomentSums:
     gap: Floats
     squared_weights: Floats
     patients: Floats
+    counted: Floats
+    """The patients, each by her `BridgeRows.room`."""
     outside: Floats
     """The patients who are not in the subgroup, if it is of one."""
 
@@ -60,18 +62,20 @@ class MomentSums:
             whole["gap"],
             whole["squared weights"],
             floats(sums["patients"]),
+            whole["counted"],
             floats(sums["outside"]),
         )
 
     def parts(self, expansion: Expansion) -> dict[str, Floats]:
         first, second = np.triu_indices(expansion.plan.terms.size)
-        usable = expansion.usable
+        lacks = ~(expansion.usable[:, None] & expansion.usable)
+        lacks[0, 0] = True
         return {
             "proxy gram": total(self.gram, 0)[:, first, second],
             "proxy even": total(total(self.even, 0), 0)[np.triu_indices(expansion.plan.terms.linear)],
             "proxy gap": total(self.gap, 0),
             "proxy squared weights": total(self.squared_weights, 0),
-            "proxy absent": total(self.patients.ravel()) * ~(usable[:, None] & usable),
+            "proxy absent": total(self.counted, 0)[:, None, None] * lacks,
         }
 
     def moments(self, terms: Terms, *, held_out: bool) -> Moments:
@@ -107,7 +111,9 @@ def _block_sums(expansion: Expansion, block: Block, inside: Mask, fitted: Fitted
     treated = block.treated
     arms = np.stack([~treated, treated])
     standing = fitted.weights * rows.outcome_recorded
-    weights = standing * rows.odds_share / in_own_arm(plan.usual_odds, treated)
+    share = in_own_arm(rows.room, treated)
+    counted = standing * share
+    weights = counted * rows.odds_share / in_own_arm(plan.usual_odds, treated)
 
     terms = in_own_arm(rows.terms, treated)
     sizes = weights * total(terms * terms, 0) / in_own_arm(plan.gram_noise, treated)
@@ -116,18 +122,18 @@ def _block_sums(expansion: Expansion, block: Block, inside: Mask, fitted: Fitted
     limited = np.rint(weights * _kept(block, weights, room * HEAVIEST) * _UNIT)
 
     linear = terms[: plan.terms.linear]
-    even = standing * rows.even_share
+    even = counted * rows.even_share
     even = even * _kept(block, even * total(linear * linear, 0) / plan.even_noise, room * CLIP_FACTOR)
     even_factors = np.rint(linear * np.sqrt(even) * _UNIT)
 
-    gaps = rows.terms * ((1 - arms * standing) / plan.usual_odds[:, None])[:, None]
+    gaps = rows.terms * (rows.room * (1 - arms * standing) / plan.usual_odds[:, None])[:, None]
     gaps[:, OUTCOME] = 0.0
     sizes = np.sqrt(total(total(gaps * gaps, 1) / np.square(plan.gap_noise)[:, None], 0))
     gaps = np.rint(gaps * _kept(block, sizes, room * CLIP_FACTOR) * (_UNIT * _UNIT)).astype(np.int64)
 
     size = plan.terms.size
     shapes = {"gram": (size, size), "gap": (size,), "squared weights": (), "patients": (), "outside": ()}
-    shapes["even"] = (plan.terms.linear, plan.terms.linear)
+    shapes |= {"even": (plan.terms.linear, plan.terms.linear), "counted": ()}
     sums = {name: np.zeros((FOLDS, 2, *shape), np.int64) for name, shape in shapes.items()}
     for fold, arm in np.ndindex(FOLDS, 2):
         in_fold = inside & (folds_of(block) == fold)
@@ -137,6 +143,7 @@ def _block_sums(expansion: Expansion, block: Block, inside: Mask, fitted: Fitted
         sums["gap"][fold, arm] = gaps[arm][:, in_fold].sum(axis=1)
         sums["squared weights"][fold, arm] = limited[chosen] @ limited[chosen]
         sums["patients"][fold, arm] = np.count_nonzero(chosen & block.first)
+        sums["counted"][fold, arm] = np.rint(share[chosen & block.first] * (_UNIT * _UNIT)).sum()
         sums["outside"][fold, arm] = np.count_nonzero(
             ~inside & arms[arm] & block.first & (folds_of(block) == fold)
         )

@@ -129,19 +129,20 @@ class SiteBridges:
         signed_share = np.where(treated, rows.even_share, -rows.even_share)
         tilts += in_own_arm(self._by_owner(rows, block, self.faint), treated) * signed_share
 
-        unbounded = plain.means + total(shifts, 1)
-        reach = max(outcome.reach, LEAST_NOISE)
-        means = unbounded.clip(outcome.mean - reach, outcome.mean + reach)
-        errors = -in_own_arm(shifts, treated)  # Y - h, split by the measure that each part of it needs
-        errors[0] += plain.residual + in_own_arm(unbounded - means, treated)
+        unbounded, together = plain.means + total(shifts, 1), self.expansion.together
 
-        together = self.expansion.together
-        if (together == 1).all():
-            tilted = total(tilts, 0) * total(errors, 0)
-        else:
-            tilted = total(tilts * in_own_arm(matmul(1 / together, errors), treated), 0)
-        residual = total(errors, 0) + tilted
-        return Modelled(means, residual * block.known, plain.recorded)
+        def with_means(means: Floats) -> Modelled:
+            errors = -in_own_arm(shifts, treated)  # Y - h, split by the measure that each part of it needs
+            errors[0] += plain.residual + in_own_arm(unbounded - means, treated)
+            if (together == 1).all():
+                tilted = total(tilts, 0) * total(errors, 0)
+            else:
+                tilted = total(tilts * in_own_arm(matmul(1 / together, errors), treated), 0)
+            return Modelled(means, (total(errors, 0) + tilted) * block.known, plain.recorded)
+
+        reach = max(outcome.reach, LEAST_NOISE)
+        bounded = with_means(unbounded.clip(outcome.mean - reach, outcome.mean + reach))
+        return replace(bounded, unbounded=with_means(unbounded)) if self.expansion.has_blanks else bounded
 
     def _by_owner(self, rows: BridgeRows, block: Block, coefficients: Floats) -> Floats:
         """(2, owners, n): each measure's part of coefficients' x terms, as if in each arm."""
