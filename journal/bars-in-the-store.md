@@ -22,6 +22,11 @@ The last was built. A study that names a barred concept is still declined, so th
 - A sex, race, destination or cause of death is blanked. To drop the patient, the stay or the death would bias every study.
 - A hospital's own drug eras cannot be taken apart, so a definition is declined if an era's ingredient has a barred product.
 
+## The cost
+
+One cohort of 100,000 people was compiled four times on busy cores. With a bar the median was 1.46 s, and 1.27 s on 0.7.0. With none it was 1.41 s, and 1.40 s.
+That vocabulary is tiny. A site with bars now searches `concept_relationship` once for each cohort, which was not timed on a real one.
+
 ## What is left
 
 Figures that are worked out when loading still count barred records: whether a table has any row, the date that it writes for unknown, whether an end date is unreadable, the people with unplaced concepts, and which kinds of visit last a night. None is of one concept that a study could choose.
