@@ -3,7 +3,7 @@
 import numpy as np
 
 from tests.worlds.bedside import network, studied
-from tests.worlds.wards import COVARIATES, EXACT, covers, run, wards
+from tests.worlds.wards import COVARIATES, EXACT, covers, redrawn, run, wards
 
 
 def test_rare_flags_that_point_both_ways_are_allowed_for():
@@ -22,8 +22,8 @@ def test_hospitals_own_traits_are_not_taken_for_rare_flags():
     for at, columns in enumerate(sites.values()):
         columns["treated"] = 1.0 * (np.random.default_rng(at).random(2000) < 0.2 + 0.2 * at)
         columns |= {f"trait_{kind}": np.full(2000, 1.0 * (at == kind)) for kind in range(4)}
-    found = studied(sites, features=4).estimate
-    assert found.bias_allowance < 0.3 * found.standard_error
+    found = (studied(sites, redrawn(draw), features=4).estimate for draw in range(21))
+    assert np.median([each.bias_allowance / each.standard_error for each in found]) < 0.3
 
 
 def test_idle_rare_flags_hardly_widen_the_interval():

@@ -100,8 +100,8 @@ def test_a_secondary_outcome_allows_for_a_subgroup_that_confounds_it(favoured):
 
 
 def test_a_profile_that_gives_its_column_is_covered():
-    finished = studied([6000] * 2, 1.5, modifiers=["age"])
-    outside, inside = finished.predict(MemoryTable.of({"age": [0.0, 0.0], "icu": [0.0, 1.0]}))
+    finished = studied([6000] * 4, 1.5, modifiers=["age"])
+    (outside,), (inside,) = (finished.predict(MemoryTable.of({"age": [0.0], "icu": [x]})) for x in (0.0, 1.0))
     assert outside.low < 0 < outside.high and inside.low < -1 < inside.high
 
 

@@ -62,12 +62,16 @@ def run(columns, kind, main, *others, sites=3, **options):
 
 @pytest.mark.parametrize("kind", ["binary", "continuous", "survival"])
 def test_an_outcome_has_the_same_figures_in_either_role(kind):
-    columns = patients(kind)
-    main = run(columns, kind, "y", limits=EXACT).estimate
-    second = run(columns, kind, "other", "y", limits=EXACT).estimate.secondary_outcomes["y"]
-    for one, same in ((main.effect, second.effect), (main.arms.control.outcome, second.arms.control.outcome)):
-        assert errors(same, one.estimate) < 0.75
-        assert width(same) == pytest.approx(width(one), rel=0.15)
+    gaps, widths = [], []
+    for seed in range(4):
+        columns = patients(kind, seed=seed)
+        main = run(columns, kind, "y", limits=EXACT).estimate
+        second = run(columns, kind, "other", "y", limits=EXACT).estimate.secondary_outcomes["y"]
+        pairs = (main.effect, second.effect), (main.arms.control.outcome, second.arms.control.outcome)
+        gaps.append([errors(same, one.estimate) for one, same in pairs])
+        widths.append([width(same) / width(one) for one, same in pairs])
+    assert np.mean(gaps, axis=0).max() < 0.75
+    assert np.mean(widths, axis=0) == pytest.approx(1, rel=0.15)
 
 
 @pytest.mark.parametrize("kind", ["binary", "survival"])

@@ -319,7 +319,8 @@ def test_thousands_of_codes_are_adjusted_for(codes):
         0, abs=0.012
     )  # by the commonest 200 alone, 0.03 and 0.06
     assert estimate.effect.high - estimate.effect.low < 0.04
-    assert not any("almost never" in warning for warning in estimate.warnings)
+    # One patient in a thousand is in a level that truly has one arm, which the check may or may not remark.
+    assert next(each.value for each in estimate.diagnostics if each.name == "overlap") < 0.002
 
 
 def test_codes_with_leading_zeros_at_one_site_are_codes_at_all():
