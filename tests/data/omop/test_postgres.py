@@ -10,9 +10,9 @@ import tomli_w
 from msgspec.structs import replace
 from pyarrow import csv
 
-from fedeffect.data.omop import postgres, sources
+from fedeffect.data.omop import databases, sources
 from fedeffect.data.omop.cdm import TABLES
-from fedeffect.data.sources.postgres import read_only
+from fedeffect.data.sources.databases import connected
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError
 from fedeffect.site import operator
 from fedeffect.site.access.policy import open_policy
@@ -69,12 +69,12 @@ def before_reading(monkeypatch, table, change):
     """Makes the change once, within the next load, just before that table is read."""
     changes = [change]
 
-    def batches(reader, real=postgres.TableReader.batches):
+    def batches(reader, real=databases.TableReader.batches):
         if reader.table.name == table and changes:
             changes.pop()()
         return real(reader)
 
-    monkeypatch.setattr(postgres.TableReader, "batches", batches)
+    monkeypatch.setattr(databases.TableReader, "batches", batches)
 
 
 def test_a_load_sees_one_moment_and_the_next_sees_the_change(server, tmp_path, monkeypatch):
@@ -265,7 +265,7 @@ def test_midnights_in_utc_are_dates_on_a_server_in_any_zone(server, tmp_path):
 def test_a_session_that_the_server_ends_for_idling_is_named(server):
     source = loaded(server, "idle", cdm.Database())
     execute(server, "ALTER ROLE idle SET idle_in_transaction_session_timeout = '1s'")
-    with pytest.raises(TableError, match="idle_in_transaction_session_timeout"), read_only(source):
+    with pytest.raises(TableError, match="idle_in_transaction_session_timeout"), connected(source):
         execute(
             server,
             "DO $$ BEGIN WHILE EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'idle') LOOP "

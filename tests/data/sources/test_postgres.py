@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from fedeffect.data.sources import postgres
-from fedeffect.data.sources.postgres import _with_timeouts
+from fedeffect.data.sources.drivers import _with_timeouts
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.planning.planner import first_step
 from fedeffect.site.tables import snapshots as building

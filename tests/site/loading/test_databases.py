@@ -4,7 +4,7 @@ from contextlib import nullcontext
 
 import pytest
 
-from fedeffect.data.omop import postgres
+from fedeffect.data.omop import databases
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError
 from fedeffect.site.access.policy import OmopRules, Policy
 from fedeffect.site.loading import changes, loader
@@ -54,7 +54,7 @@ def test_any_change_of_a_schema_waits_for_a_refresh_and_for_nothing_else(server,
 def test_other_writes_cost_one_look_and_stop_nothing(server, tmp_path, monkeypatch):
     site, looks = Site(tmp_path, loaded(server, "busy", hospitals.hospital(0, 50)[0])), []
     monkeypatch.setattr(
-        postgres, "checksums", lambda at, real=postgres.checksums: looks.append(1) or real(at)
+        databases, "checksums", lambda at, real=databases.checksums: looks.append(1) or real(at)
     )
     execute(server, "CREATE TABLE busy.results AS SELECT 1", "UPDATE busy.person SET person_id = person_id")
     assert site.loader.store() is site.loader.store() and looks == [1]

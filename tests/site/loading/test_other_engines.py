@@ -158,7 +158,7 @@ def test_a_server_s_copy_serves_only_for_the_stated_time(held, tmp_path, monkeyp
 
 @pytest.mark.parametrize("held", ["duckdb", *ON_A_SERVER], indirect=True)
 def test_a_database_s_faults_are_named_and_its_words_stay_private(held, tmp_path):
-    with pytest.raises(TableError, match="'other' shows no table person"):
+    with pytest.raises(TableError, match="'other' has no table person"):
         Site(tmp_path / "schema", replace(held.omop, schema="other"))
     with pytest.raises(TableError, match="could not be read") as raised:
         Site(

@@ -12,6 +12,7 @@ from fedeffect.data.sources import cells as reading
 from fedeffect.data.sources import datetimes, zones
 from fedeffect.data.sources.source import Source, TimesHeld, Unreadable
 from fedeffect.data.sources.texts import as_text
+from fedeffect.data.sources.unusable import is_bytes, problem_of
 from fedeffect.study.codes import is_numeral
 from fedeffect.study.table import USUAL_BLANKS, fold
 
@@ -115,6 +116,8 @@ def _values(field: Field, cells: Any, spelling: Spelling, clock: zones.Reading) 
         return pa.nulls(len(cells), _TYPES[field.kind])
     if pa.types.is_dictionary(cells.type):
         cells = cells.dictionary_decode()
+    if problem_of(cells.type) and not is_bytes(cells.type):
+        raise pa.ArrowInvalid
     if not reading.is_string(cells.type):
         return _converted(field, cells, spelling, clock)
     cells = cells.cast(pa.string())
@@ -142,9 +145,9 @@ def _converted(field: Field, cells: Any, spelling: Spelling, clock: zones.Readin
     if spelling.missing:
         cells = reading.blanked(cells, spelling.missing)
     if field.kind == "number":
-        return reading.as_numbers(
-            as_text(cells) if reading.is_string(cells.type) else cells, spelling.decimal
-        )
+        cells = as_text(cells) if reading.is_string(cells.type) else cells
+        numbers = reading.as_numbers(cells, spelling.decimal)
+        return reading.without_codes(numbers, spelling.missing, spelling.decimal)
     written = zones.Moments(reading.as_dates(cells, spelling.date_order), zones.offsets(cells))
     blanks = pc.floor_temporal(datetimes.dates_among(spelling.missing, spelling.date_order), unit="day")
     read = zones.read(written, clock, blanks)

@@ -24,7 +24,6 @@ from fedeffect.data.omop import (
     exports,
     fields,
     files,
-    postgres,
     sorting,
     strays,
 )
@@ -36,7 +35,7 @@ from fedeffect.data.omop.tables import Tables
 from fedeffect.data.sources import zone_guesses
 from fedeffect.data.sources.cells import NO_DECIMAL_MARK, decimal_marks
 from fedeffect.data.sources.parts import Part
-from fedeffect.data.sources.source import Source, TableError, Unreadable
+from fedeffect.data.sources.source import Room, Source, TableError, Unreadable
 from fedeffect.data.sources.texts import as_text
 from fedeffect.data.sources.zone_evidence import Tally
 from fedeffect.dictionary.guesses import Guess
@@ -131,7 +130,7 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
     """Fills an empty folder. Also gives the source's `sources.state`, of the very rows that were read."""
     threads = max(min(allowance.threads, allowance.memory_mb // _THREAD_MB), 1)
     with Threads(threads) as pool, ExitStack() as stack:
-        store, writers, copies, state = _read(source, folder, pool)
+        store, writers, copies, state = _read(source, folder, pool, allowance)
         index, running = store.index, stack.enter_context(engine(allowance, folder / "spill"))
         if not source.is_database:
             index.faults.update(_misplaced(store, source, copies, running))
@@ -152,15 +151,14 @@ def load(source: Source, folder: Path, allowance: Allowance) -> tuple[Store, obj
 
 
 def _read(
-    source: Source, folder: Path, pool: Threads
+    source: Source, folder: Path, pool: Threads, allowance: Allowance
 ) -> tuple[Store, dict[str, Writer], dict[str, list[_Copy]], object | None]:
     """The store's pages are in the order of the source."""
     faults: dict[str, Fault] = {}
-    opened: Callable[..., Any] = (
-        postgres if source.postgres else databases if source.is_database else files
-    ).opened
+    room = Room(allowance.memory_mb, allowance.disk_mb, folder / "spill")
+    opened: Any = databases.opened(source, room) if source.is_database else files.opened(source)
 
-    with opened(source) as (readers, state, written):
+    with opened as (readers, state, written):
         writers = {each.table.name: Writer(each.table, folder / each.table.name) for each in readers}
         copies = [_Copy(reader, writers[reader.table.name], at) for at, reader in enumerate(readers)]
         each = map if source.is_database else pool.map  # a database has one connection

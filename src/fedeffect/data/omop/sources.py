@@ -13,7 +13,7 @@ _SCHEMA_STATE = """
     WHERE NOT pg_is_in_recovery() AND NOT EXISTS (
         WITH RECURSIVE used(id) AS (
             SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-            WHERE nspname::text IN ($1, $2) AND lower(relname) = ANY(string_to_array($3, ' '))
+            WHERE nspname::text IN ({}, {}) AND lower(relname) = ANY(string_to_array({}, ' '))
             UNION SELECT inhrelid FROM pg_inherits JOIN used ON inhparent = id
         )
         SELECT FROM used JOIN pg_class ON oid = id WHERE relkind IN ('v', 'f') OR relrowsecurity
@@ -33,10 +33,10 @@ def is_omop(source: Source) -> bool:
 def state(source: Source) -> object | None:
     """A value that changes whenever the tables' rows may have. None if only reading them could tell."""
     if source.postgres:
-        from fedeffect.data.sources import postgres
+        from fedeffect.data.sources import databases
 
-        with postgres.read_only(source) as cursor:
-            return schema_state(cursor, source)
+        with databases.connected(source) as database:
+            return schema_state(database.connection)
     if source.is_unwatched:
         return None
     try:
@@ -45,11 +45,16 @@ def state(source: Source) -> object | None:
         raise TableError(f"Cannot read {source.path}: {error.strerror}.") from None
 
 
-def schema_state(cursor: Any, source: Source) -> tuple[str, ...] | None:
-    """The same, of the moment that this transaction sees."""
-    names = " ".join(table.name for table in cdm.TABLES)
-    cursor.execute(_SCHEMA_STATE, (source.schema, source.vocabulary_schema or source.schema, names))
-    return next(map(tuple, cursor.fetchall()), None)
+def schema_state(connection: Any) -> tuple[str, ...] | None:
+    """The `state` of the moment that the connection's transaction sees."""
+    source, names = connection.source, " ".join(table.name for table in cdm.TABLES)
+    given = source.schema, source.vocabulary_schema or source.schema, names
+    return next(iter(connection.fetch(_SCHEMA_STATE.format(*map(literal, given)))), None)
+
+
+def literal(text: str) -> str:
+    """As PostgreSQL writes one."""
+    return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'"
 
 
 def key_of(*inputs: object) -> str:

@@ -3,21 +3,24 @@
 A cell is read as it was meant, or raises ArrowInvalid. None becomes a blank or another value.
 """
 
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedeffect.data.sources import datetimes
 from fedeffect.data.sources.texts import as_text, count_rounded, without_zero_decimals
-from fedeffect.study.table import fold
+from fedeffect.study.table import fold, to_precision
 
 UNREADABLE = (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError, UnicodeError)
 NO_DECIMAL_MARK = 'has numbers whose points may mark decimals or thousands. Set `decimal` to "." or ","'
 _GROUPED = r"^[-+]?[1-9]\d?\d?([{}]\d\d\d)+"
 _MARKED, _PLAIN = r"^[-+]?\d*[.,][\d.,]*\d$", r"^[-+]?\d*\.?\d+$"
+NUMERAL = r"-?\d+(\.\d+)?(e[-+]?\d{1,2})?"
 MOST_ROUND = 10  # rows whose identifier may truly end in many zeros; a judgement
 
 
@@ -29,8 +32,26 @@ def is_string(kind: Any) -> bool:
     return kind in (pa.string(), pa.large_string(), pa.string_view())
 
 
+def is_among(texts: Any, blanks: Iterable[str]) -> Any:
+    """The texts must be folded. 9 and 9.0 are one code."""
+    listed = pa.array(["", *map(fold, blanks)])
+    if pc.match_substring_regex(listed, r"^-?\d").true_count:
+        texts, listed = without_zero_decimals(texts), without_zero_decimals(listed)
+    return pc.is_in(texts, listed)
+
+
 def blanked(cells: Any, blanks: Iterable[str]) -> Any:
-    return pc.if_else(pc.is_in(as_text(cells), pa.array(["", *map(fold, blanks)])), None, cells)
+    return pc.if_else(is_among(as_text(cells), blanks), None, cells)
+
+
+def without_codes(numbers: Any, blanks: Iterable[str], decimal: str | None) -> Any:
+    """A code for a blank is compared as a number, however either is written or stored."""
+    written = (fold(each).replace(",", ".") if decimal == "," else fold(each) for each in blanks)
+    if not (codes := [float(each) for each in written if re.fullmatch(NUMERAL, each)]):
+        return numbers
+    rounded = to_precision(numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+    is_code = np.isin(rounded, to_precision(np.array(codes)))
+    return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
 
 
 def as_numbers(cells: Any, decimal: str | None) -> Any:

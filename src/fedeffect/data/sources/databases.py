@@ -1,157 +1,162 @@
-"""Reads a DuckDB file, or any database that has an ADBC or an ODBC driver.
+"""Reads a query's rows from any database, so that they do not depend on the driver."""
 
-Only plain queries are sent, with names unquoted, since engines quote them differently.
-"""
-
-import importlib.util
-from collections.abc import Callable, Generator, Iterator
-from contextlib import contextmanager
-from pathlib import Path
-from typing import Any, NamedTuple
+import re
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from typing import Any, Literal, NamedTuple
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from fedeffect.data.sources.files import existing
-from fedeffect.data.sources.source import Source, TableError, optional
-from fedeffect.support.disk import NO_ROOM
+from fedeffect.data.sources import drivers, postgres
+from fedeffect.data.sources.datetimes import within_time
+from fedeffect.data.sources.drivers import Connection
+from fedeffect.data.sources.source import Room, Source, TableError
+from fedeffect.data.sources.texts import without_trailing_zeros
+from fedeffect.data.sources.unusable import set_aside_filled
 
-_BATCH_ROWS = 1 << 16
-_LONGEST_TEXT = 4096  # for which ODBC keeps room in each cell. A longer one is an error
-_DUCKDB: dict[str, Any] = {
-    "threads": 1,
-    "memory_limit": "256MiB",
-    "temp_directory": "",
-    "autoinstall_known_extensions": False,
-}
+_TOKEN = re.compile(
+    r"""(?P<idle> \s+ | ; | --[^\n]* ) | (?P<comment> /\* )
+    | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*" | (?P<tag>\$\w*\$).*?(?P=tag) | \w+ | .""",
+    re.VERBOSE | re.DOTALL,
+)
+_COMMENT_EDGE = re.compile(r"/\*|\*/")
+_SQLITE_TYPES = (
+    ("0", "{0}", pa.int64()),
+    ("''", "nullif(quote({0}), 'NULL')", pa.float64()),  # ODBC would keep 15 digits
+    ("''", "CAST({0} AS TEXT)", pa.string()),
+    ("x'00'", "CAST({0} AS BLOB)", pa.binary()),
+)
+"""For a column's widest kind of cell: an example, the SQL that selects all cells so, and what they become."""
+_SQLITE_KIND = "max(CASE typeof({0}) WHEN 'real' THEN 1 WHEN 'text' THEN 2 WHEN 'blob' THEN 3 ELSE 0 END)"
+
+Engine = Literal["postgres", "sqlite", "other"]
 
 
 class Database(NamedTuple):
-    run: Callable[[str], Any]
-    """Gives a query's rows, as Arrow's reader."""
-    columns: Callable[[str | None, str], list[tuple[str, str]]]
-    """The tables and columns of a catalogue's schema."""
+    connection: Connection
+    engine: Engine
 
-    def batches(self, query: str) -> Iterator[Any]:
-        """The first has no rows."""
-        try:
-            reader = self.run(query)
-            schema = pa.schema(
-                (each.name, getattr(each.type, "storage_type", each.type)) for each in reader.schema
-            )
-            yield pa.RecordBatch.from_pylist([], schema)
-            for batch in reader:
-                yield pa.record_batch(
-                    [getattr(each, "storage", each) for each in batch.columns], schema=schema
-                )
-        except Exception as error:
-            raise _failure(error) from None
-
-
-class Checksum:
-    """Of a query's rows, in any order."""
-
-    def __init__(self) -> None:
-        import duckdb
-
-        self._engine = duckdb.connect(config=_DUCKDB)
-        self.value: list[Any] = [[], 0, 0]
-
-    def add(self, batch: Any) -> Any:
-        names, rows, total = batch.schema.names, *self.value[1:]
-        numbered = pa.table(batch.columns, names=[f"c{at}" for at in range(len(names))])
-        [(added,)] = self._engine.register("q", numbered).execute("SELECT sum(hash(q)) FROM q").fetchall()
-        self.value = [names, rows + len(batch), (total + (added or 0)) % 2**64]
-        return batch
-
-
-def read_batches(source: Source, sign: Callable[[object], None]) -> Iterator[Any]:
-    """Of a flat table's query. `sign` is then given their checksum, unless they have a file."""
-    with connected(source) as database:
-        batches = database.batches((source.query or "").strip().rstrip(";"))
-        if source.path:
-            yield from batches
+    def batches(
+        self, query: str, holds_codes: Callable[[str], bool], sign: Callable[[Any], None]
+    ) -> Iterator[Any]:
+        """The first has no rows. A server's are then signed: `sign` is given their checksum."""
+        connection = self.connection
+        if self.engine == "postgres":
+            return postgres.read_batches(connection, _subquery(query), holds_codes, sign)
+        if self.engine == "sqlite":
+            batches = _from_sqlite(connection, _subquery(query))
         else:
-            yield from map((checksum := Checksum()).add, batches)
-            sign(checksum.value)
+            given = connection.batches(query.strip().rstrip(";"))
+            batches = (_plain(connection, batch, holds_codes) for batch in given)
+        return _signed(batches, sign) if connection.source.is_server else batches
+
+    def checksum(self, query: str) -> list[Any]:
+        """As `batches` signs. Only PostgreSQL can compute it, and no row leaves the server."""
+        return postgres.checksum(self.connection, _subquery(query))
 
 
 @contextmanager
-def connected(source: Source) -> Iterator[Database]:
-    """Whatever fails within `Database.batches` or a connection raises TableError."""
-    opening = (_adbc if source.adbc else _odbc if source.odbc else _duckdb)(source)
-    try:
-        database = next(opening)
-    except Exception as error:
-        raise _failure(error) from None
-    try:
-        yield database
-    finally:
-        opening.close()
+def connected(source: Source, room: Room | None = None) -> Iterator[Database]:
+    """What was read counts only once this has been left."""
+    with drivers.connected(source, room or Room()) as connection:
+        engine = _engine(connection)
+        with postgres.one_moment(connection) if engine == "postgres" else nullcontext():
+            yield Database(connection, engine)
 
 
-def _duckdb(source: Source) -> Generator[Database, None, None]:
+def read_batches(
+    source: Source, room: Room | None, holds_codes: Callable[[str], bool], sign: Callable[[object], None]
+) -> Iterator[Any]:
+    with connected(source, room) as database:
+        yield from database.batches(source.query or "", holds_codes, sign)
+
+
+def checksum(source: Source) -> object:
+    with connected(source) as database:
+        return database.checksum(source.query or "")
+
+
+def _engine(connection: Connection) -> Engine:
+    if not connection.source.is_unwatched:
+        return "postgres" if connection.source.is_server else "other"
+    with suppress(TableError):  # from an engine with no such function
+        if re.match(r"PostgreSQL (?!10\b)\d\d", str(connection.fetch("SELECT version()")[0][0])):
+            return "postgres"
+    with suppress(TableError):
+        connection.fetch("SELECT sqlite_version()")
+        return "sqlite"
+    return "other"
+
+
+def _subquery(query: str) -> str:
+    """Without the semicolon and comments that may end the query."""
+    at = end = 0
+    while token := _TOKEN.match(query, at):
+        closed = token["comment"] and _comment_end(query, at)
+        at = closed or token.end()
+        end = end if closed or token["idle"] else at
+    return f"({query[:end]}\n) q"
+
+
+def _comment_end(query: str, start: int) -> int | None:
+    """PostgreSQL's comments nest."""
+    depth = 0
+    for edge in _COMMENT_EDGE.finditer(query, start):
+        if not (depth := depth + (1 if edge[0] == "/*" else -1)):
+            return edge.end()
+    return None
+
+
+def _plain(connection: Connection, batch: Any, holds_codes: Callable[[str], bool]) -> Any:
+    """Decimals that came as text are numbers, and instants are in UTC, whatever the session's zone."""
+    columns = []
+    for field, given in zip(batch.schema, batch.columns, strict=True):
+        cells = getattr(given, "storage", given)
+        if drivers.NUMERIC.items() <= (field.metadata or {}).items():
+            digits = without_trailing_zeros(pc.replace_substring(cells, ",", "."))
+            with connection.explained():
+                cells = digits if holds_codes(field.name) else digits.cast(pa.float64())
+        elif (kind := (field.metadata or {}).get(b"POSTGRESQL:type")) and _is_misread(kind, cells):
+            cells = set_aside_filled(
+                f"has values of type {kind.decode()} that the driver misreads", cells.is_valid()
+            )
+        elif connection.source.path and getattr(cells.type, "tz", None):
+            cells = cells.view(pa.timestamp(cells.type.unit, "UTC"))
+        columns.append(cells)
+    return pa.record_batch(columns, names=batch.schema.names)
+
+
+def _is_misread(kind: bytes, cells: Any) -> bool:
+    """By PostgreSQL's driver from another engine, it gives cents, and wraps infinity round."""
+    return kind == b"money" or (kind.startswith((b"date", b"timestamp")) and within_time(cells) is not cells)
+
+
+def _from_sqlite(connection: Connection, rows: str) -> Iterator[Any]:
+    """Each cell has its own type, and drivers go by the first. So a row of examples is put first."""
+    names = connection.names(rows)
+    numbers = [f"c{at}" for at in range(len(names))]
+    numbered = f"WITH n({', '.join(numbers)}) AS (SELECT * FROM {rows})"
+    cells = [f"nullif({each}, '')" for each in numbers]
+    [widest] = connection.fetch(f"{numbered} SELECT {', '.join(map(_SQLITE_KIND.format, cells))} FROM n")
+    examples, casts, types = zip(*(_SQLITE_TYPES[int(each or 0)] for each in widest), strict=True)
+    selected = ", ".join(map(str.format, casts, cells))
+    query = f"{numbered} SELECT {', '.join(examples)} UNION ALL SELECT {selected} FROM n"
+    skipped = 1
+    for batch in connection.batches(query, [pa.string() if each == pa.float64() else each for each in types]):
+        yield pa.record_batch([*map(pc.cast, batch[skipped:].columns, types)], names=names)
+        skipped = 0 if len(batch) else skipped
+
+
+def _signed(batches: Iterator[Any], sign: Callable[[Any], None]) -> Iterator[Any]:
     import duckdb
 
-    with duckdb.connect(existing(source).absolute(), read_only=True, config=_DUCKDB) as connection:
-        connection.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
-        connection.execute("SET enable_external_access = false")  # a view of other files could change unseen
-        yield _with_information_schema(lambda query: connection.sql(query).to_arrow_reader(_BATCH_ROWS))
-
-
-def _odbc(source: Source) -> Generator[Database, None, None]:
-    connection = optional("arrow_odbc", "odbc").connect(source.odbc, login_timeout_sec=30)
-    limits = {"batch_size": _BATCH_ROWS, "max_bytes_per_batch": 64 << 20, "max_text_size": _LONGEST_TEXT}
-    yield _with_information_schema(lambda query: connection.read_arrow_batches(query, **limits))
-
-
-def _with_information_schema(run: Callable[[str], Any]) -> Database:
-    def columns(catalogue: str | None, schema: str) -> list[tuple[str, str]]:
-        listing = f"{catalogue + '.' if catalogue else ''}INFORMATION_SCHEMA.COLUMNS"
-        named = schema.lower().replace("'", "''")
-        query = f"SELECT TABLE_NAME, COLUMN_NAME FROM {listing} WHERE LOWER(TABLE_SCHEMA) = '{named}'"
-        return [(*row.values(),) for batch in database.batches(query) for row in batch.to_pylist()]
-
-    return (database := Database(run, columns))
-
-
-def _adbc(source: Source) -> Generator[Database, None, None]:
-    """A driver is a Python package such as adbc_driver_snowflake, or whatever the driver manager finds."""
-    options = dict(source.adbc)
-    driver = options.pop("driver")
-    package = importlib.util.find_spec(f"adbc_driver_{driver}") if driver.isidentifier() else None
-    if package and package.origin:
-        driver = str(next(Path(package.origin).parent.glob("libadbc_driver_*"), driver))
-    manager = optional("adbc_driver_manager.dbapi", "adbc")
-    with (
-        manager.connect(driver=driver, db_kwargs=options, autocommit=True) as connection,
-        connection.cursor() as cursor,
-    ):
-
-        def run(query: str) -> Any:
-            cursor.execute(query)
-            return cursor.fetch_record_batch()
-
-        def columns(catalogue: str | None, schema: str) -> list[tuple[str, str]]:
-            try:
-                found = connection.adbc_get_objects(
-                    catalog_filter=catalogue, db_schema_filter=schema or None
-                ).read_all()
-            except manager.Error as error:
-                raise _failure(error) from None
-            return [
-                (table["table_name"], column["column_name"])
-                for listed in found["catalog_db_schemas"].to_pylist()
-                for own in listed or ()
-                if (own["db_schema_name"] or "") == schema  # since the filter is a pattern
-                for table in own["db_schema_tables"] or ()
-                for column in table["table_columns"] or ()
-            ]
-
-        yield Database(run, columns)
-
-
-def _failure(error: Exception) -> Exception:
-    """A driver's own words may quote a row or a password."""
-    if isinstance(error, TableError) or getattr(error, "errno", None) in NO_ROOM:
-        return error
-    return TableError(f"The database could not be read: {type(error).__name__}.", str(error))
+    names, rows, total = [], 0, 0
+    with duckdb.connect(config={"threads": 1}) as engine:
+        for batch in batches:
+            names = batch.schema.names
+            numbered = pa.table(batch.columns, names=[f"c{at}" for at in range(len(names))])
+            [(added,)] = engine.register("q", numbered).execute("SELECT sum(hash(q)) FROM q").fetchall()
+            rows, total = rows + len(batch), total + (added or 0)
+            yield batch
+    sign([names, rows, total % 2**64])

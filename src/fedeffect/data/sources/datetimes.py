@@ -18,13 +18,6 @@ from fedeffect.data.sources import zone_rules
 DATE, TIME = pa.timestamp("us"), pa.duration("us")
 FIRST_DATE, LAST_DATE = "0001-01-01", "9999-12-31"
 """These stand for `-infinity` and `infinity`, and for any date beyond them, so such dates compare rightly."""
-WITHIN_TIME = (
-    f"CASE WHEN {{0}} >= DATE '10000-01-01' THEN '{LAST_DATE}' "
-    f"WHEN {{0}} < DATE '{FIRST_DATE}' THEN '{FIRST_DATE}' ELSE {{0}} END"
-)
-"""The same in SQL."""
-WITH_OFFSET = f"to_char({WITHIN_TIME}, 'YYYY-MM-DD HH24:MI:SS.USOF')"
-"""PostgreSQL's `timestamptz` on the server's clock. The driver would give UTC."""
 
 _TICKS = {"s": 1, "ms": 10**3, "us": 10**6}  # in a second
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")

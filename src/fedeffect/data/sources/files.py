@@ -28,9 +28,9 @@ def stamp(file: Path) -> Stamp:
 def signature(source: Source) -> object:
     """A value that changes whenever the source's rows may have."""
     if source.postgres is not None:
-        from fedeffect.data.sources import postgres
+        from fedeffect.data.sources import databases
 
-        return postgres.checksum(source)
+        return databases.checksum(source)
     if source.is_unwatched:
         return secrets.token_hex()
     return [stamp(file) for file in files(source)]
@@ -50,7 +50,7 @@ def files(source: Source) -> list[Path]:
     if source.is_server:
         return []
     path = existing(source)
-    if source.is_database and (log := path.with_name(f"{path.name}.wal")).exists():
+    if source.is_database and (log := Path(f"{path.resolve()}.wal")).exists():
         return [path, log]
     return list(folders.walk(path)) if path.is_dir() else [path]
 

@@ -14,10 +14,17 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.data.sources import datetimes, identifier_names, zone_evidence, zone_guesses, zones
-from fedeffect.data.sources.cells import NO_DECIMAL_MARK, UNREADABLE, is_string
+from fedeffect.data.sources.cells import (
+    NO_DECIMAL_MARK,
+    NUMERAL,
+    UNREADABLE,
+    is_among,
+    is_string,
+    without_codes,
+)
 from fedeffect.data.sources.inference import TypeTally
 from fedeffect.data.sources.readers import RowRange, is_number, read_parts
-from fedeffect.data.sources.source import Source, TableError, Unreadable
+from fedeffect.data.sources.source import Room, Source, TableError, Unreadable
 from fedeffect.data.sources.texts import as_text, count_rounded, without_trailing_zeros, without_zero_decimals
 from fedeffect.data.sources.unusable import is_bytes, problem_of
 from fedeffect.dictionary.guesses import Guess
@@ -26,14 +33,13 @@ from fedeffect.study.computing import as_written
 from fedeffect.study.dates import AS_OFFSETS
 from fedeffect.study.model import IDENTIFIER
 from fedeffect.study.spelling import unknown
-from fedeffect.study.table import fold, to_precision
+from fedeffect.study.table import fold
 
 _SAVED_INDEXES = ("", "__index_level_0__", "unnamed: 0")
 AS_IDENTIFIER = "\0"
 """Prefixes the name of a column that is read as an identifier. If its name may mean something else, as `id`
 may, it is also read as ordinary values, under its plain name."""
 
-_CODE = r"-?\d+(\.\d+)?(e[-+]?\d{1,2})?"
 _NEAR = 0.8  # a judgement: a misspelling, and no chance likeness
 
 T = TypeVar("T")
@@ -47,18 +53,17 @@ class MappedSource:
         source: Source,
         coded: Collection[str] = (),
         expected: Collection[str] = (),
+        room: Room | None = None,
     ) -> None:
         """The `coded` columns are read as if they were under `text`, but need not be there.
 
         A text file's first row is its header if it has one of the `expected` names, whatever lies below.
         Instants that are on several clocks each get a column of their offsets.
         """
-        self._source, self._coded = source, set(coded)
+        self._source, self._coded, self._room = source, set(coded), room
         self._expected = {*expected, *map(fold, source.header)}
         blanks = ["", *map(fold, source.missing)]
-        self._blanks = pa.array(blanks)
-        self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(_CODE, blank)])
-        self._blank_numbers = [float(blank) for blank in blanks if re.fullmatch(_CODE, blank)]
+        self._blank_words = pa.array([blank for blank in blanks if not re.fullmatch(NUMERAL, blank)])
         self._blank_dates = datetimes.dates_among(blanks, source.date_order)
         self._text = set(map(fold, source.text))
         self._codes = {fold(name): codes for name, codes in source.codes.items()}
@@ -148,7 +153,7 @@ class MappedSource:
         positions: Mapping[str, int] = {}
         header, self._tallies = None, {}
         sign = partial(setattr, self, "signature")
-        for part in read_parts(self._source, keep_blank_rows, sign, self._expected):
+        for part in read_parts(self._source, keep_blank_rows, sign, self._expected, self._room):
             self._may_have_decimal_commas |= part.may_have_decimal_commas
             if part.names != header:
                 header, earlier, positions = part.names, positions, self._positions(part.names)
@@ -310,21 +315,10 @@ class MappedSource:
 
     def _folded(self, cells: Any) -> Any:
         texts = as_text(cells)
-        return pc.if_else(self._is_missing(texts), None, texts)
-
-    def _is_missing(self, texts: Any) -> Any:
-        listed = pc.is_in(texts, self._blanks)
-        if self._blank_numbers:
-            return pc.or_(listed, pc.is_in(without_zero_decimals(texts), self._blanks))
-        return listed
+        return pc.if_else(is_among(texts, self._source.missing), None, texts)
 
     def _blanked(self, numbers: Any) -> Any:
-        """A code under `missing` is a blank in a column of numbers too, however it is stored."""
-        if not self._blank_numbers:
-            return numbers
-        rounded = to_precision(numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
-        is_code = np.isin(rounded, to_precision(np.array(self._blank_numbers)))
-        return pc.if_else(is_code, None, numbers) if is_code.any() else numbers
+        return without_codes(numbers, self._source.missing, self._source.decimal)
 
     def _recoded(self, name: str, texts: Any) -> Any:
         """A listed code comes before `missing`, and "" stands for an empty cell of any type."""
@@ -332,7 +326,7 @@ class MappedSource:
         theirs = pa.array([fold(code) for code in codes], pa.string())
         whole = pc.index_in(without_trailing_zeros(texts), without_trailing_zeros(theirs))
         position = pc.coalesce(pc.index_in(texts, theirs), whole)
-        if pc.and_not(position.is_null(), self._is_missing(texts)).true_count:
+        if pc.and_not(position.is_null(), is_among(texts, self._source.missing)).true_count:
             self.problems[name] = f"has values that [codes.{name}] does not list"
         if len({(fold(code), meaning) for code, meaning in codes.items()}) > len({*map(fold, codes)}):
             self.problems[name] = (

@@ -1,41 +1,63 @@
-"""Runs a site's PostgreSQL query, read-only."""
+"""Reads PostgreSQL by any driver. The server casts each type to one that no driver misreads."""
 
-import re
+import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from fedeffect.data.sources.datetimes import WITH_OFFSET, WITHIN_TIME
-from fedeffect.data.sources.source import Source, TableError, TableLocked, optional
-from fedeffect.support.disk import NO_ROOM
+from fedeffect.data.sources import drivers
+from fedeffect.data.sources.datetimes import DATE, FIRST_DATE, LAST_DATE
+from fedeffect.data.sources.drivers import ODBC_BYTES, Connection
+from fedeffect.data.sources.source import Room, TableLocked
+from fedeffect.data.sources.unusable import LENGTHS_OF_TIME, NESTED, set_aside_filled
 
-_TOKEN = re.compile(
-    r"""(?P<idle> \s+ | ; | --[^\n]* ) | (?P<comment> /\* )
-    | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*" | (?P<tag>\$\w*\$).*?(?P=tag) | \w+ | .""",
-    re.VERBOSE | re.DOTALL,
-)
-_COMMENT_EDGE = re.compile(r"/\*|\*/")
 _DOUBLE = (
     "CASE WHEN abs({0}) < 1e-307 THEN 0 WHEN abs({0}) < 1e308 THEN {0}::float8 "
     "ELSE sign({0})::float8 * 'Infinity' END"
 )
 """Rounds as a CSV file's number is rounded. A plain cast fails the whole query for one value out of range."""
-_CASTS = {
-    "money": "{0}::numeric::float8",  # the driver would give cents
-    "numeric": _DOUBLE,
-    "interval": "NULL::interval",  # no study can use one, and the driver cannot read the longest
-    "timetz": "{0}::time",
-    "date": WITHIN_TIME,
-    "timestamp": WITHIN_TIME,
-    "timestamptz": WITH_OFFSET,
+_WITHIN_TIME = (
+    f"CASE WHEN {{0}} >= DATE '10000-01-01' THEN '{LAST_DATE}' "
+    f"WHEN {{0}} < DATE '{FIRST_DATE}' THEN '{FIRST_DATE}' ELSE {{0}} END"
+)
+_TIME = "(extract(epoch FROM {0}::time) * 1e6)::int8", pa.time64("us")
+_TEXT, _FILLED = ("{0}::text", pa.string()), ("nullif({0} IS NOT NULL, false)", pa.bool_())
+_TYPES = {
+    "bool": ("{0}", pa.bool_()),
+    "int2": ("{0}::int4", pa.int32()),
+    "int4": ("{0}", pa.int32()),
+    "int8": ("{0}", pa.int64()),
+    "float4": ("{0}", pa.float32()),
+    "float8": ("{0}", pa.float64()),
+    "numeric": (_DOUBLE, pa.float64()),
+    "money": ("{0}::numeric::float8", pa.float64()),  # a driver would give cents
+    "date": (_WITHIN_TIME, pa.date32()),
+    "timestamp": (_WITHIN_TIME, DATE),
+    "timestamptz": (f"to_char({_WITHIN_TIME}, 'YYYY-MM-DD HH24:MI:SS.USOF')", pa.string()),  # not in UTC
+    "time": _TIME,
+    "timetz": _TIME,
+    "bytea": (
+        "CASE WHEN length({0}) > 999 THEN sha256({0}) ELSE {0} END",
+        pa.binary(),
+    ),  # serves only as an id
+    "interval": _FILLED,
+    "array": _FILLED,
 }
-_AS_GIVEN = ("bool", "int2", "int4", "int8", "float4", "float8", "time", "bytea")
-_ARRAY = "NULL::int4[]"  # no study can use an array, and the driver cannot read them all
-_DIGITS = "CASE WHEN {0} = trunc({0}) THEN trunc({0})::text ELSE (" + _DOUBLE + ")::text END"
+"""The SQL that selects each type, and what it gives. Any other is read as text."""
+_AS_CODES = _TYPES | {
+    "numeric": (
+        f"CASE WHEN {{0}} = trunc({{0}}) THEN trunc({{0}})::text ELSE ({_DOUBLE})::text END",
+        pa.string(),
+    ),
+    "timestamptz": (f"({_WITHIN_TIME})::timestamp", DATE),
+}
 """A code may have more digits than a double."""
-_AS_CODES = {"numeric": _DIGITS, "timestamptz": f"({WITHIN_TIME})::timestamp"}
+_UNUSABLE = {"interval": LENGTHS_OF_TIME, "array": NESTED}
+_SHORT = f"CASE WHEN length(convert_to({{0}}, 'UTF8')) > {ODBC_BYTES} THEN chr(1) ELSE {{0}} END"
+_TOO_LONG = f"has text of over {ODBC_BYTES:,} bytes, which ODBC cannot read"
 _REPLACED = """
     SELECT count(*) FROM pg_locks LEFT JOIN pg_class ON pg_class.oid = relation
         LEFT JOIN pg_namespace ON pg_namespace.oid = relnamespace
@@ -50,160 +72,102 @@ A table is locked only when it is first read. One that was truncated or swapped 
 and one whose schema was swapped is of another release.
 """
 _HASH = "hashtextextended(ROW(q.*)::text, 0)"
-
-# The times are judgements. A site does nothing else while it waits, so it soon gives up, and tries again.
-_TIMEOUTS = ("connect_timeout=10", "keepalives_idle=20", "keepalives_interval=5", "keepalives_count=3")
 _SET_UP = (
-    "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+    "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY",
     "SET LOCAL lock_timeout = '1s'",
-    # SQL_ASCII is bytes of no stated encoding. The server would refuse the query for one that is not UTF-8.
-    "SELECT set_config('client_encoding', CASE current_setting('server_encoding') "
-    "WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END, true)",
+    "SET LOCAL cursor_tuple_fraction = 1",
+    "SET LOCAL extra_float_digits = 3",
 )
-_LOCKED, _TOO_WIDE, _CONFLICT = "55P03", "54011", "40001"
-_MOST_COLUMNS = 1663  # PostgreSQL gives 1,664, and the hash takes one
-_QUOTE_NO_ROW = ("08", "0A", "25", "28", "3D", "3F", "42", "53", "55", "57")
-"""The classes of SQLSTATE that concern the connection, the query's text or the server's state."""
-
-_running: set[Any] = set()
-
-
-def read_batches(
-    source: Source, holds_codes: Callable[[str], bool], sign: Callable[[object], None]
-) -> Iterator[Any]:
-    """The rows, in at least one batch. The server casts each type that the driver would misread.
-
-    `sign` is then given their `checksum`. One statement yields both, so no change can come between them.
-    """
-    with read_only(source) as cursor:
-        names, types = _columns(cursor, source)
-        columns = []
-        for at, (name, (kind, category)) in enumerate(zip(names, types, strict=True)):
-            cast = (
-                "{0}" if kind in _AS_GIVEN else _ARRAY if category == "A" else _CASTS.get(kind, "{0}::text")
-            )
-            columns.append((_AS_CODES.get(kind, cast) if holds_codes(name) else cast).format(f"c{at}"))
-        cursor.execute(f"SELECT {', '.join(columns)}, {_HASH} FROM {_numbered(source, names)}")
-        reader, rows, total = cursor.fetch_record_batch(), 0, 0
-        yield pa.record_batch([pa.array([], field.type) for field in reader.schema][:-1], names=names)
-        for batch in reader:
-            rows, total = rows + len(batch), total + int(batch.columns[-1].to_numpy().sum())
-            yield pa.record_batch(batch.columns[:-1], names=names)
-        sign([names, types, rows, total % 2**64])
-
-
-def checksum(source: Source) -> object:
-    """A checksum of the query's rows, in any order, with its columns' names and types."""
-    with read_only(source) as cursor:
-        names, types = _columns(cursor, source)
-        cursor.execute(f"SELECT count(*), sum({_HASH})::text FROM {_numbered(source, names)}")
-        rows, total = cursor.fetchone()
-        return [names, types, rows, int(total or 0) % 2**64]
-
-
-def cancel() -> None:
-    """Ends the queries that other threads are running."""
-    for cursor in [*_running]:
-        with suppress(Exception):  # it may have just ended
-            cursor.adbc_cancel()
-
-
-def _columns(cursor: Any, source: Source) -> tuple[list[str], list[tuple[str, str]]]:
-    cursor.execute(f"SELECT * FROM {_rows(source)} LIMIT 0")
-    names = cursor.fetch_arrow_table().schema.names
-    return names, _types(cursor, _numbered(source, names), [f"c{at}" for at in range(len(names))])
-
-
-def _numbered(source: Source, names: list[str]) -> str:
-    return f"{_rows(source)}({', '.join(f'c{at}' for at in range(len(names)))})"
-
-
-def _rows(source: Source) -> str:
-    """The query as a subquery, without the semicolon and comments that may end it."""
-    query, at, end = source.query or "", 0, 0
-    while token := _TOKEN.match(query, at):
-        closed = token["comment"] and _comment_end(query, at)
-        at = closed or token.end()
-        end = end if closed or token["idle"] else at
-    return f"({query[:end]}\n) q"
-
-
-def _comment_end(query: str, start: int) -> int | None:
-    """PostgreSQL's comments nest."""
-    depth = 0
-    for edge in _COMMENT_EDGE.finditer(query, start):
-        if not (depth := depth + (1 if edge[0] == "/*" else -1)):
-            return edge.end()
-    return None
-
-
-def _types(cursor: Any, rows: str, columns: list[str]) -> list[tuple[str, str]]:
-    """Each column's type and its category. COALESCE looks through a domain to the type beneath."""
-    types = ", ".join(f"pg_typeof(COALESCE({column}, NULL))" for column in columns)
-    cursor.execute(
-        "SELECT typname::text, typcategory::text "
-        f"FROM (SELECT) one LEFT JOIN (SELECT * FROM {rows} LIMIT 0) q ON true, "
-        f"unnest(ARRAY[{types}]) WITH ORDINALITY t(id, place) JOIN pg_type ON oid = t.id ORDER BY place"
-    )
-    return cursor.fetchall()
+# SQL_ASCII is bytes of no stated encoding. The server would refuse the query for one that is not UTF-8.
+_SET_ENCODING = (
+    "SELECT pg_backend_pid(), set_config('client_encoding', CASE current_setting('server_encoding') "
+    "WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END, true)"
+)
 
 
 @contextmanager
-def read_only(source: Source) -> Iterator[Any]:
-    """One moment of the database. What was read counts only once this has been left."""
-    driver = optional("adbc_driver_postgresql.dbapi", "postgres")
-    try:
-        with (
-            driver.connect(_with_timeouts(source.postgres or "")) as connection,
-            connection.cursor() as cursor,
-        ):
-            _running.add(cursor)
-            try:
-                for statement in _SET_UP:
-                    cursor.execute(statement)
-                yield cursor
-                _check_unreplaced(cursor)
-            finally:
-                _running.discard(cursor)
-    except (driver.Error, pa.ArrowException, OSError) as error:  # once rows flow, the errors are Arrow's
-        raise error if getattr(error, "errno", None) in NO_ROOM else _failure(error) from None
+def one_moment(connection: Connection) -> Iterator[None]:
+    """A read-only transaction. What was read counts only once this has been left."""
+    connection.failure = None
+    with connection.explained():
+        for statement in _SET_UP:
+            connection.execute(statement)
+    [(process, _)] = connection.fetch(_SET_ENCODING)
 
+    def cancel() -> None:
+        with drivers.connected(connection.source, Room()) as other:
+            other.fetch(f"SELECT pg_cancel_backend({process})")
 
-def _check_unreplaced(cursor: Any) -> None:
-    cursor.execute(_REPLACED)
-    if cursor.fetchall()[0][0]:
+    with ExitStack() as stack:
+        if connection.source.odbc:  # whose library cannot cancel
+            stack.enter_context(drivers.cancelled_by(cancel))
+        yield
+    if connection.failure:
+        raise connection.failure
+    if connection.fetch(_REPLACED)[0][0]:
         raise TableLocked("A PostgreSQL table was reloaded while it was read. It will be read again.")
 
 
-def _with_timeouts(address: str) -> str:
-    """The address with defaults that end the wait for a server that has gone. Its own settings come later,
-    and so prevail."""
-    if "://" not in address:
-        return " ".join([*_TIMEOUTS, address])
-    login = found[0] if (found := re.match(r"[^/]*//[^@/]*@", address)) else ""  # a password may hold a "?"
-    server, _, own = address.removeprefix(login).partition("?")
-    return f"{login}{server}?{'&'.join(filter(None, [*_TIMEOUTS, own]))}"
+def read_batches(
+    connection: Connection, rows: str, holds_codes: Callable[[str], bool], sign: Callable[[Any], None]
+) -> Iterator[Any]:
+    """One statement yields the rows and their `checksum`, so no change can come between them."""
+    names, types, numbered = _columns(connection, rows)
+    kinds = ["array" if category == "A" else kind for kind, category in types]
+    chosen = [
+        (_AS_CODES if holds_codes(name) else _TYPES).get(kind, _TEXT)
+        for name, kind in zip(names, kinds, strict=True)
+    ]
+    is_odbc, count, total = bool(connection.source.odbc), 0, 0
+
+    def typed(cells: Any, kind: str, selected: tuple[str, Any]) -> Any:
+        if kind in _UNUSABLE:
+            return set_aside_filled(_UNUSABLE[kind], cells)
+        if is_odbc and selected is _TEXT and pc.equal(cells, "\1").true_count:
+            return set_aside_filled(_TOO_LONG, cells.is_valid())
+        return cells.view(selected[1])
+
+    columns = [
+        (_SHORT.format(each[0]) if is_odbc and each is _TEXT else each[0]).format(f"c{at}")
+        for at, each in enumerate(chosen)
+    ]
+    query = f"SELECT {', '.join(columns)}, {_HASH} FROM {numbered}"
+    fetched = [pa.int64() if each is _TIME else each[1] for each in chosen]
+    for batch in (_in_pieces if is_odbc else Connection.batches)(connection, query, [*fetched, pa.int64()]):
+        count, total = count + len(batch), total + int(batch.columns[-1].to_numpy().sum())
+        yield pa.record_batch([*map(typed, batch.columns, kinds, chosen)], names=names)
+    sign([names, types, count, total % 2**64])
 
 
-def _failure(error: Exception) -> TableError:
-    state = getattr(error, "sqlstate", None) or ""
-    if state == _LOCKED or "lock timeout" in str(error):
-        return TableLocked("The PostgreSQL query is waiting for a lock that another user holds.")
-    if state == _CONFLICT or "conflict with recovery" in str(error):
-        return TableError(
-            "The PostgreSQL standby cancelled the query to apply its primary's changes. Read from the "
-            "primary, or raise the standby's `max_standby_streaming_delay`."
-        )
-    if "idle-in-transaction timeout" in str(error):
-        return TableError(
-            "The PostgreSQL server ended the session while the site was working on the rows. Set "
-            "`idle_in_transaction_session_timeout` to 0 for the site's role."
-        )
-    if state == _TOO_WIDE:
-        return TableError(
-            f"A PostgreSQL query may have {_MOST_COLUMNS:,} columns at most. Select fewer, or save the "
-            "table as Parquet."
-        )
-    if state.startswith(_QUOTE_NO_ROW) or "Failed to connect" in str(error):
-        return TableError(f"The PostgreSQL query failed: {error}")
-    return TableError("The PostgreSQL query failed on some row.", str(error))
+def checksum(connection: Connection, rows: str) -> list[Any]:
+    """A checksum of the rows, in any order, with their columns' names and types."""
+    names, types, numbered = _columns(connection, rows)
+    [(count, total)] = connection.fetch(f"SELECT count(*), sum({_HASH})::text FROM {numbered}")
+    return [names, types, count, int(total or 0) % 2**64]
+
+
+def _in_pieces(connection: Connection, query: str, types: list[Any]) -> Iterator[Any]:
+    """The ODBC driver holds all of a statement's rows in memory."""
+    cursor, most = f"c{uuid.uuid4().hex}", drivers.BATCH_CELLS // len(types)
+    with connection.explained():
+        connection.execute(f"DECLARE {cursor} NO SCROLL CURSOR FOR {query}")
+    while True:
+        yield from (batches := [*connection.batches(f"FETCH {most} FROM {cursor}", types)])
+        if sum(map(len, batches)) < most:
+            return
+
+
+def _columns(connection: Connection, rows: str) -> tuple[list[str], list[tuple[str, ...]], str]:
+    """The names, each type with its category, and the rows with numbered columns.
+
+    COALESCE looks through a domain to the type beneath.
+    """
+    names = connection.names(rows)
+    numbered = f"{rows}({', '.join(f'c{at}' for at in range(len(names)))})"
+    types = ", ".join(f"pg_typeof(COALESCE(c{at}, NULL))" for at in range(len(names)))
+    found = connection.fetch(
+        "SELECT typname::text, typcategory::text "
+        f"FROM (SELECT) one LEFT JOIN (SELECT * FROM {numbered} LIMIT 0) q ON true, "
+        f"unnest(ARRAY[{types}]) WITH ORDINALITY t(id, place) JOIN pg_type ON oid = t.id ORDER BY place"
+    )
+    return names, found, numbered

@@ -22,13 +22,13 @@ from fedeffect.data.sources import (
     folders,
     headers,
     identifier_names,
-    postgres,
     statistical,
 )
 from fedeffect.data.sources.files import existing, files
 from fedeffect.data.sources.source import (
     PARQUET_SUFFIXES,
     STATISTICAL_SUFFIXES,
+    Room,
     Source,
     TableError,
     Unreadable,
@@ -67,16 +67,18 @@ class RowRange(Protocol):
 
 
 def read_parts(
-    source: Source, keep_blank_rows: bool, sign: Callable[[object], None], expected: Collection[str]
+    source: Source,
+    keep_blank_rows: bool,
+    sign: Callable[[object], None],
+    expected: Collection[str],
+    room: Room | None = None,
 ) -> Iterator[RowRange]:
     """The source's rows, in at least one part, so that an empty table still has its columns.
 
     A query calls `sign` with the signature of the rows that it gave.
     """
-    if source.postgres is not None:
-        return _gathered(postgres.read_batches(source, partial(_holds_codes, source), sign))
     if source.is_database:
-        return _gathered(databases.read_batches(source, sign))
+        return _gathered(databases.read_batches(source, room, partial(_holds_codes, source), sign))
     path = existing(source)
     if path.is_dir():
         if len(found := files(source)) == 1 and delta.is_commit(found[0]):

@@ -4,7 +4,7 @@ import datetime
 import importlib
 from pathlib import Path
 from types import ModuleType
-from typing import Literal
+from typing import Literal, NamedTuple
 from zoneinfo import ZoneInfo
 
 from msgspec import Struct, field
@@ -69,6 +69,14 @@ class NotRefreshed(TableError):
 
 class TableLocked(TableError):
     """Another user of the database holds a lock that the query needs, or has just replaced a table."""
+
+
+class Room(NamedTuple):
+    """What a DuckDB file's query may use."""
+
+    memory_mb: int = 400
+    disk_mb: int = 20_480
+    spill: Path | None = None
 
 
 class Source(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -23,12 +23,18 @@ def set_aside(problem: str, rows: int) -> Any:
     return _SetAside(problem).wrap_array(pa.nulls(rows, pa.int8()))
 
 
+def set_aside_filled(problem: str, cells: Any) -> Any:
+    """As `set_aside`, but blanks can still be told from the other cells."""
+    return _SetAside(problem).wrap_array(cells.cast(pa.int8()))
+
+
 def is_bytes(kind: Any) -> bool:
     of_any_length = pa.binary(), pa.large_binary(), pa.binary_view()
     return bool(kind in of_any_length or pa.types.is_fixed_size_binary(kind))
 
 
 LENGTHS_OF_TIME = "holds lengths of time. Save it as a number, such as of days"
+NESTED = "holds neither numbers nor text"
 
 
 def problem_of(kind: Any) -> str | None:
@@ -41,5 +47,5 @@ def problem_of(kind: Any) -> str | None:
     if is_bytes(kind):
         return "holds bytes. Save it as text"
     if pa.types.is_nested(kind) or isinstance(kind, pa.BaseExtensionType):
-        return "holds neither numbers nor text"
+        return NESTED
     return None

@@ -80,9 +80,9 @@ def _has_checksums(source: Source, manifest: Manifest) -> bool:
     if source.is_database and source.path:
         return {omop.key_of(digests(source))} == {*listed.values()}
     if source.schema:
-        from fedeffect.data.omop import postgres  # a site of a flat table never loads DuckDB
+        from fedeffect.data.omop import databases  # a site of a flat table never loads DuckDB
 
-        return postgres.checksums(source) == listed
+        return databases.checksums(source) == listed
     if source.postgres:
         return {QUERY: omop.key_of(signature(source))} == listed
     path = existing(source)

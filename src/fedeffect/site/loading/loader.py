@@ -206,10 +206,10 @@ class Loader:
         """Ends any query that another thread is running, so that the node can stop."""
         self._is_stopping = True
         with suppress(TableError):
-            if self.source().postgres:
-                from fedeffect.data.sources import postgres
+            if self.source().is_database:
+                from fedeffect.data.sources import drivers
 
-                postgres.cancel()
+                drivers.cancel()
 
     def _current(self, aside: Aside = nullcontext) -> Loaded:
         """A query or a load of OMOP tables may take minutes, so it runs `aside`."""
