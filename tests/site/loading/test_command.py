@@ -78,7 +78,7 @@ def test_the_job_s_count_finds_a_first_extract_that_was_cut(tmp_path):
     assert "has 600 rows, and not 1,200" in fedeffect(*command, "1200", expect=2).stderr
     assert "--rows N" in fedeffect(*command, "person=600", expect=2).stderr
     assert "whole number" in fedeffect(*command, "many", expect=2).stderr
-    with pytest.raises(NotRefreshed, match="The table has 600 rows"):
+    with pytest.raises(NotRefreshed, match="The last refresh failed"):
         site.loader.current()
     [part] = json.loads(fedeffect(*command, "600", "--json").stdout)["parts"]
     assert (part["name"], part["rows"], site.loader.current().rows) == ("a.parquet", 600, 600)

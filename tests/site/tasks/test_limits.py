@@ -76,7 +76,7 @@ e.answer = answer
 THE_LAST_TRY_MEETS_A_LOAD = """
 import time, fedeffect.site.answers as e, fedeffect.site.loading.loader as loader
 from fedeffect.support.checkpoints import OverLimit
-real, read, tries, stopped = e.answer, loader.Loader._load, [], []
+real, read, tries, stopped = e.answer, loader.Snapshots.load, [], []
 def greedy(*arguments):
     hoard = b"x" * 2**28 * bool(tries)
     while tries and not stopped:
@@ -94,7 +94,7 @@ def answer(request, site, table, limits, workspace):
     finally:
         stopped.append(True)
     return real(request, site, table, limits, workspace)
-e.answer, loader.Loader._load = answer, greedy
+e.answer, loader.Snapshots.load = answer, greedy
 """
 SEEDS_NEVER_END = """
 import time, fedeffect.site.answers as e, fedeffect.site.tasks.scheduler as scheduler

@@ -3,6 +3,7 @@
 import math
 import time
 from pathlib import Path
+from typing import Any
 
 from fedeffect.data.omop import folder
 from fedeffect.data.omop import sources as omop
@@ -11,10 +12,9 @@ from fedeffect.data.sources.parts import checksums, file_checksum, file_name
 from fedeffect.data.sources.source import PARQUET_SUFFIXES, Source, TableError
 from fedeffect.site.loading.manifest import Manifest
 from fedeffect.site.loading.state import Look
+from fedeffect.site.tables.parts import QUERY
 from fedeffect.support.disk import birth_ns
 
-QUERY = "query"
-"""The name of a query's rows in a manifest."""
 HUNG_S = 5.0
 """A `stat` of the source that takes this long means that its network share has stopped answering."""
 _LEAST_PAUSE_S, _IDLE_TIMES = 5.0, 10  # before a source that has changed is read again; judgements
@@ -64,8 +64,7 @@ class Changes:
 
 def _look_at_files(source: Source, path: Path, settings: object) -> Look:
     try:
-        is_tables = not source.is_database and omop.is_omop(source)
-        stamps = folder.signature(path) if is_tables else [*map(stamp, files(source))]
+        stamps: Any = omop.state(source) if omop.is_omop(source) else signature(source)
     except TableError as error:
         return Look(omop.key_of(settings, str(error)), _NO_TABLE)
     key = omop.key_of(settings, [(each.inode, each.size, each.modified_ns) for each in stamps])

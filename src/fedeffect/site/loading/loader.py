@@ -13,7 +13,6 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from functools import partial
-from pathlib import Path
 
 from msgspec import DecodeError
 from msgspec.json import decode, encode, format
@@ -22,17 +21,17 @@ from msgspec.structs import replace
 from fedeffect.data.omop import cdm, store
 from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.store import Store
-from fedeffect.data.sources.files import digests, existing, files, signature
-from fedeffect.data.sources.parts import Part, checksums, file_part
+from fedeffect.data.sources.files import signature
+from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import NotRefreshed, Source, TableError, TableLocked, Unreadable
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import write_file
 from fedeffect.site.access.budget import Aside
 from fedeffect.site.access.policy import Policy
 from fedeffect.site.home import SiteHome
-from fedeffect.site.loading.changes import QUERY, Changes
-from fedeffect.site.loading.manifest import Manifest, Miscounted
-from fedeffect.site.loading.state import Failure, Look, State
+from fedeffect.site.loading.changes import Changes
+from fedeffect.site.loading.manifest import Manifest
+from fedeffect.site.loading.state import Failure, Look, State, as_expected
 from fedeffect.site.loading.stores import Stores
 from fedeffect.site.omop.cohorts import allowance
 from fedeffect.site.tables.snapshots import Snapshot, Snapshots
@@ -80,13 +79,11 @@ class Loader:
 
     def state(self) -> State:
         """A damaged file counts as absent, and so does what was noted of an earlier export."""
-        manifest, since, noted = None, None, State()
+        manifest, since, noted, home = None, None, State(), self._home
         with suppress(*_LOST):
-            manifest = decode(self._home.manifest_file.read_bytes(), type=Manifest)
+            manifest = decode(home.manifest_file.read_bytes(), type=Manifest)
         with suppress(*_LOST):
-            since, noted = decode(
-                self._home.source_state_file.read_bytes(), type=tuple[datetime | None, State]
-            )
+            since, noted = decode(home.source_state_file.read_bytes(), type=tuple[datetime | None, State])
         if manifest != self._seen:  # the same rows may have been given another date
             self._seen = manifest
             self._snapshots.reread()
@@ -96,24 +93,19 @@ class Loader:
         """Loads the source, once a database's locks allow. `rows` is as for `Manifest.check_rows`."""
 
         def vet(found: Manifest) -> Manifest:
-            read.append(found)
-            found.check_rows(rows or {})
+            try:
+                found.check_rows(rows or {})
+            except Unreadable:
+                self._note(self.state().miscounted(found))
+                raise
             return replace(found, is_counted=bool(rows))
 
-        read: list[Manifest] = []
         with self._lock, self._alone(waits=True):
-            self._note(lambda state: replace(state, awaits_count=state.awaits_count or bool(rows)))
+            if rows:
+                self._note(replace(self.state(), awaits_count=True))
             while True:
                 with suppress(TableLocked):
-                    look = self._look(source := self.source())
-                    try:
-                        return self._load(source, look, vet)
-                    except TableError as error:
-                        if reason := _reason(error, is_whole=not (source.is_database or read)):
-                            failure = Failure(look.key, f"The last refresh failed. {error}", reason)
-                            refused = read[-1] if isinstance(error, Miscounted) else None
-                            self._note(partial(State.failed, failure=failure, miscounted=refused))
-                        raise
+                    return self._load(source := self.source(), self._look(source), vet, is_asked=True)
 
     def current(self, aside: Aside = nullcontext) -> Snapshot:
         """For a new study of a flat table. Raises `NotRefreshed`."""
@@ -153,12 +145,11 @@ class Loader:
     def warning(self) -> str | None:
         """Why a node that has run would take no new study. Nothing is loaded."""
         state, source = self.state(), self.source()
-        with suppress(Unreadable):  # which a check finds for itself
-            try:
-                if not _is_young(source, state):
-                    self._listed(source, state, self._look(source))
-            except NotRefreshed as error:
-                return str(error)
+        try:
+            if not _is_young(source, state):
+                self._listed(source, state, self._look(source))
+        except (NotRefreshed, Unreadable) as error:
+            return str(error)
         return None
 
     def is_omop(self) -> bool:
@@ -225,8 +216,8 @@ class Loader:
         with self._lock:
             if self._is_stopping:
                 raise TableError("The site is stopping.")
-            state, look = self.state(), self._look(source)
-            self._note_if_free(state, state.seen(look))
+            before, look = self.state(), self._look(source)
+            state = self._note_if_free(before, before.seen(look))
             listed = self._listed(source, state, look)
             if listed and (loaded := self._serving(source, listed)):
                 self._note_if_free(state, replace(state, failure=None))
@@ -234,7 +225,9 @@ class Loader:
             if fault := state.fault(look.key, _now()):
                 raise fault
             with self._alone(waits=False):
-                manifest = self._load_unasked(source, state.seen(look), look, listed)
+                if self.state() not in (before, state):
+                    raise _Busy("A refresh has just run.")
+                manifest = self._load(source, look, partial(as_expected, look, listed), is_asked=False)
         if not (loaded := self._serving(source, manifest)):
             raise TableError("The site's copy of its source was deleted as it was made.")
         return loaded
@@ -266,74 +259,57 @@ class Loader:
     def _copy(self, manifest: Manifest) -> Loaded | None:
         return (self._stores.open if manifest.is_omop else self._snapshots.open)(manifest.version)
 
-    def _load_unasked(self, source: Source, state: State, look: Look, listed: Manifest | None) -> Manifest:
-        def vet(found: Manifest) -> Manifest:
-            if checksums(found.parts) != checksums(listed.parts) if listed else found.state != look.state:
-                raise NotRefreshed("The source has changed since it was loaded.")
-            return (
-                replace(found, refreshed=listed.refreshed, is_counted=listed.is_counted) if listed else found
-            )
+    def _load(
+        self, source: Source, look: Look, vet: Callable[[Manifest], Manifest], *, is_asked: bool
+    ) -> Manifest:
+        """Copies the source. What `vet` refuses leaves only its failure, and what it passes is accepted."""
+        began, policy, is_omop, vetted = _now(), self._policy(), omop.is_omop(source), list[Manifest]()
 
-        if self.state().seen(look) != state:
-            raise _Busy("A refresh has just run.")
-        self._begun += 1
-        try:
-            return self._load(source, look, vet)
-        except (Unreadable, NotRefreshed) as error:
-            failure = Failure(look.key, str(error), error.reason, _now())
-            self._note(lambda state: state.failed(failure))
-            raise (error if error.reason else state.failed(failure).refusal(look.key, _now())) from None
-        finally:
-            self._ended += 1
-
-    def _load(self, source: Source, look: Look, vet: Callable[[Manifest], Manifest]) -> Manifest:
-        """Copies the source. What `vet` refuses leaves no trace, and what it passes is accepted."""
-        began, policy, last, is_omop = _now(), self._policy(), self.state().accepted, omop.is_omop(source)
-        stated, vetted = self._home.source().extract_date, list[Manifest]()
-
-        def found(parts: tuple[Part, ...], state: object, absent: tuple[str, ...] = ()) -> None:
-            is_other = last and (last.is_outdated or checksums(last.parts) != checksums(parts))
+        def found(parts: tuple[Part, ...], state: object) -> None:
             manifest = Manifest(
                 refreshed=began,
                 parts=parts,
-                absent=absent,
                 is_omop=is_omop,
-                version="",
                 settings=_settings(source, is_omop),
                 state=None if state is None or (source.is_server and source.query) else omop.key_of(state),
                 lone_file=next(iter(look.chain), None),
                 born_ns=look.born_ns,
-                stated_date=stated,
-                is_outdated=bool(stated and last and last.stated_date == stated and is_other),
+                stated_date=self._home.source().extract_date,
             )
-            vetted.append(vet(manifest))
+            vetted.append(vet(self.state().dated(manifest)))
 
-        def found_tables(new: Store, state: object) -> None:
-            new.check(policy.omop_access())
-            found(new.index.parts, state, tuple(t.name for t in cdm.TABLES if t.name not in new.index.tables))
-
-        def found_rows(rows: int, state: object) -> None:
-            found(_flat_parts(source, rows, state), state)
-
-        if is_omop:
-            version = self._stores.build(source, allowance(policy.resources), found_tables).version
-        else:
-            version = self._snapshots.load(source, threads(policy.resources), found_rows).version
-        write_file(self._home.manifest_file, format(encode(manifest := replace(vetted[-1], version=version))))
+        self._begun += 1
+        try:
+            if is_omop:
+                copy: Loaded = self._stores.build(
+                    source, policy.omop_access(), allowance(policy.resources), found
+                )
+            else:
+                copy = self._snapshots.load(source, threads(policy.resources), found)
+        except TableError as error:
+            if failure := Failure.of(error, look.key, source, None if is_asked else _now()):
+                self._note(replace(self.state(), failure=failure))
+            raise
+        except (ValueError, EOFError, NotImplementedError) as error:  # as the libraries of formats raise
+            raise TableError("The source cannot be read.", f"{error!r}") from None
+        finally:
+            self._ended += 1
+        manifest = replace(vetted[-1], version=copy.version)
+        write_file(self._home.manifest_file, format(encode(manifest)))
         self._looked_at = time.monotonic()
-        self._stores.prune([version])
+        self._stores.prune([copy.version])
         return manifest
 
-    def _note(self, change: Callable[[State], State]) -> None:
+    def _note(self, state: State) -> None:
         """Only for the holder of the lock on loading."""
-        if (new := change(old := self.state())) != old:
-            since = new.accepted and new.accepted.refreshed
-            write_file(self._home.source_state_file, encode([since, replace(new, accepted=None)]))
+        since = state.accepted and state.accepted.refreshed
+        write_file(self._home.source_state_file, encode([since, replace(state, accepted=None)]))
 
-    def _note_if_free(self, old: State, new: State) -> None:
+    def _note_if_free(self, old: State, new: State) -> State:
         if new != old:
             with suppress(_Busy, OSError), self._alone(waits=False):
-                self._note(lambda state: new if state == old else state)
+                self._note(new if self.state() == old else self.state())
+        return new
 
     @contextmanager
     def _alone(self, *, waits: bool) -> Iterator[None]:
@@ -355,13 +331,6 @@ def _is_young(source: Source, state: State) -> bool:
     return state.is_young(source.max_age_hours, _now())
 
 
-def _reason(error: TableError, *, is_whole: bool) -> str | None:
-    """What to tell studies. Files that were said to be whole are at fault, unless the system was."""
-    if isinstance(error, Unreadable):
-        return error.reason
-    return Unreadable("").reason if is_whole and not getattr(error.__context__, "errno", None) else None
-
-
 def _settings(source: Source, is_omop: bool) -> str:
     """A store does not depend on what is applied to each cohort."""
     source = replace(source, max_age_hours=None, row=None, declared={})
@@ -369,22 +338,3 @@ def _settings(source: Source, is_omop: bool) -> str:
         return omop.key_of(LAYOUT, source)
     accept = tuple(each for each in source.accept if each == "repeated parts")
     return omop.key_of(store.RULES, cdm.TABLES, replace(source, accept=accept, extract_date=None))
-
-
-def _flat_parts(source: Source, rows: int, state: object) -> tuple[Part, ...]:
-    if source.is_server:
-        return (Part(name=QUERY, rows=rows, checksum=omop.key_of(state)),)
-    path, found = existing(source), files(source)
-    if source.is_database:
-        parts = [Part(name=QUERY, rows=rows, checksum=omop.key_of(digests(source)))]
-    else:
-        parts = [file_part(f, path, _rows(f) if found[1:] else rows) for f in found]
-    if signature(source) != state:
-        raise TableError(f"{path} changed while it was read.")
-    return tuple(parts)
-
-
-def _rows(file: Path) -> int:
-    import pyarrow.parquet as pq
-
-    return int(pq.read_metadata(file).num_rows)

@@ -7,8 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fedeffect.data.sources.files import Stamp
-from fedeffect.data.sources.parts import checksums
-from fedeffect.data.sources.source import NotRefreshed, TableError, Unreadable
+from fedeffect.data.sources.source import NotRefreshed, Source, TableError, Unreadable
 from fedeffect.site.loading.manifest import Manifest
 
 SETTLED_S = 30.0
@@ -47,6 +46,17 @@ class Failure(Struct, frozen=True):
     """What studies are told. With none, they wait."""
     found_at: datetime | None = None
     """If the node found it by itself, so that the file may be unfinished."""
+
+    @classmethod
+    def of(cls, error: TableError, key: str, source: Source, found_at: datetime | None) -> Self | None:
+        """None if another try may do better. Files that a refresh calls whole are at fault, if no disk is."""
+        is_in_files = not (found_at or source.is_database or getattr(error.__context__, "errno", None))
+        if not (is_in_files or isinstance(error, Unreadable | NotRefreshed)):
+            return None
+        reason = getattr(error, "reason", Unreadable("").reason)
+        return cls(
+            key, str(error) if found_at else f"The last refresh failed. {reason} {_ADVICE}", reason, found_at
+        )
 
 
 class State(Struct, frozen=True):
@@ -89,19 +99,23 @@ class State(Struct, frozen=True):
         is_new = self.accepted and self.accepted.state != look.state
         return replace(self, written=(look.chain[0].inode, look.born_ns)) if is_written and is_new else self
 
-    def failed(self, failure: Failure | None, miscounted: Manifest | None = None) -> Self:
-        """A wrong count also refuses the accepted export, if that is the same and was never counted."""
+    def miscounted(self, found: Manifest) -> Self:
+        """The count also refuses the accepted export, if that is the same and was never counted."""
         last = self.accepted
-        is_last = last and miscounted and checksums(last.parts) == checksums(miscounted.parts)
-        is_revoked = self.is_revoked or bool(last and is_last and not last.is_counted)
-        return replace(self, failure=failure, is_revoked=is_revoked)
+        return replace(self, is_revoked=True) if last and not last.is_counted and last.lists(found) else self
+
+    def dated(self, found: Manifest) -> Manifest:
+        """A stated date holds for the rows that it was first given for."""
+        if not ((last := self.accepted) and found.stated_date and found.stated_date == last.stated_date):
+            return found
+        return replace(found, is_outdated=last.is_outdated or not last.lists(found))
 
     def fault(self, key: str, now: datetime) -> TableError | None:
         """Why the last load failed, if the source and its settings are still as they were."""
         if not (failure := self.failure) or failure.key != key:
             return None
         if not (failure.found_at and failure.reason):
-            return NotRefreshed(f"{failure.message} {_ADVICE}", failure.reason)
+            return NotRefreshed(failure.message, failure.reason)
         error = Unreadable(failure.message, reason=failure.reason)
         error.is_lasting = now >= failure.found_at + timedelta(seconds=SETTLED_S)
         return error
@@ -113,3 +127,10 @@ class State(Struct, frozen=True):
             when = f"{last.refreshed:%Y-%m-%d %H:%M} UTC"
             change = f"{'has' if is_seen else 'may have'} changed since it was loaded at {when}"
         return self.fault(key, now) or NotRefreshed(f"The source {change}. {_ADVICE}")
+
+
+def as_expected(look: Look, listed: Manifest | None, found: Manifest) -> Manifest:
+    """Of a load that nobody asked for: it has the parts that are `listed`, or else the file that was seen."""
+    if not (listed.lists(found) if listed else found.state == look.state):
+        raise NotRefreshed(f"The source has changed since it was loaded. {_ADVICE}")
+    return replace(found, refreshed=listed.refreshed, is_counted=listed.is_counted) if listed else found

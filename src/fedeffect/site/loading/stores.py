@@ -2,13 +2,14 @@
 
 import shutil
 import tempfile
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
-from fedeffect.data.omop.manifest import Allowance
+from fedeffect.data.omop.manifest import Access, Allowance
 from fedeffect.data.omop.store import Store, held
 from fedeffect.data.sources.source import Source
+from fedeffect.site.tables.snapshots import Vet
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
 
@@ -41,8 +42,8 @@ class Stores:
                 self._open = None
                 shutil.rmtree(store.folder, ignore_errors=True)
 
-    def build(self, source: Source, allowance: Allowance, vet: Callable[[Store, object], None]) -> Store:
-        """Keeps what `loader.load` gives, unless `vet` raises."""
+    def build(self, source: Source, access: Access, allowance: Allowance, vet: Vet) -> Store:
+        """Keeps what `loader.load` gives, unless `vet` or a table that studies may read raises."""
         from fedeffect.data.omop import loader  # a site of a flat table never loads DuckDB
 
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
@@ -51,7 +52,8 @@ class Stores:
         with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self._folder) as parent:
             (folder := Path(parent, "store")).mkdir()
             new, state = loader.load(source, folder, allowance)
-            vet(new, state)
+            new.check(access)
+            vet(new.index.parts, state)
             target = self._folder / new.version
             self.open(new.version)
             self.doubt()

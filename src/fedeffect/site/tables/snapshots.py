@@ -17,11 +17,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedeffect.data.sources.files import signature
+from fedeffect.data.sources.parts import Part
 from fedeffect.data.sources.source import Source, TableError, TableLocked
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
 from fedeffect.site.tables.manifest import SnapshotManifest, redated, remember, remembered
+from fedeffect.site.tables.parts import parts_of
 from fedeffect.site.tables.scratch import Scratch
 from fedeffect.site.tables.versions import CHECKSUMMED, LAYOUT, Map, measure
 from fedeffect.study.conditions import ColumnMismatch
@@ -35,8 +37,8 @@ from fedeffect.support.threads import Threads
 _MANIFEST, _SCRATCH = "manifest.json", "tmp"
 _ATTEMPTS = 3  # at reading a file that changes meanwhile; a judgement
 
-Vet = Callable[[int, object], None]
-"""Is given the number of rows and their `signature`. If it raises, no copy is kept and no date is spent."""
+Vet = Callable[[tuple[Part, ...], object], None]
+"""Is given the parts that were read and their state. If it raises, no copy is kept and no date is spent."""
 
 
 def is_made_here(name: str) -> bool:
@@ -150,15 +152,20 @@ class Snapshots:
         with aside():
             return self.load(self._source, self._threads)
 
-    def load(self, source: Source, threads: int, vet: Vet = lambda rows, signed: None) -> Snapshot:
+    def load(self, source: Source, threads: int, vet: Vet | None = None) -> Snapshot:
         """Reads the source only if it differs from the last one."""
+
+        def check(rows: int, signed: object) -> None:
+            if vet:
+                vet(parts_of(source, rows, signed), signed)
+
         self._source, self._threads = source, threads
         signed = self._signature()
         known = self._recorded(self._state_of(signed))
         if snapshot := self.open(known) if known else None:
-            vet(snapshot.rows, signed)
+            check(snapshot.rows, signed)
         else:
-            snapshot, signed = self._build(signed, vet)
+            snapshot, signed = self._build(signed, check)
             for earlier in self._folder.glob("*.state"):
                 earlier.unlink()
             (self._folder / f"{self._state_of(signed)}.state").write_text(snapshot.version)
@@ -212,7 +219,7 @@ class Snapshots:
         noted = record.read_bytes() if record.exists() else None
         return next((version for version in self.versions() if version.encode() == noted), None)
 
-    def _build(self, signed: object, vet: Vet) -> tuple[Snapshot, object]:
+    def _build(self, signed: object, check: Callable[[int, object], None]) -> tuple[Snapshot, object]:
         self._folder.mkdir(parents=True, exist_ok=True, mode=0o700)
         for left in self._folder.glob(f"{_SCRATCH}*"):  # by a node that was killed
             shutil.rmtree(left)
@@ -226,7 +233,7 @@ class Snapshots:
                 manifest, queried = ingest(self._source, scratch, pool)
                 before, signed = signed, queried or self._signature()
                 if queried or signed == before:
-                    vet(manifest.rows, signed)
+                    check(manifest.rows, signed)
                     return self._keep(scratch, manifest, pool), signed
         raise TableError(f"{self._source.path} kept changing while it was read. Replace it by renaming.")
 
