@@ -8,9 +8,10 @@ import resource
 import shlex
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from fedeffect import site
@@ -178,8 +179,17 @@ def _start(
         steps.show("Starting nodes", done, len(nodes))
         if (is_site := node.role == "site") or replicas > 1:  # a lone coordinator loads its own, meanwhile
             prepare_to_fork(node.role, reads_tables=node.name in ingesting, has_omop=node.name in omop)
-        pid = processes.start(node, waits_its_turn=is_site, niceness=niceness if is_site else 0)
+        started = replace(node, serve=partial(_serve_omop, node.serve)) if node.name in omop else node
+        pid = processes.start(started, waits_its_turn=is_site, niceness=niceness if is_site else 0)
         yield {"name": node.name, "role": node.role, "pid": pid, "argv": node.argv, "data": str(node.data)}
+
+
+def _serve_omop(serve: Callable[[Path], object], home: Path) -> None:
+    """Otherwise each site's compiler would load the code for itself."""
+    from fedeffect.site.tasks.killable import fork_ahead  # `prepare_to_fork` has loaded it
+
+    fork_ahead()
+    serve(home)
 
 
 def wait_until_ready(home: Path, processes: Processes, cores: int, steps: Steps) -> None:

@@ -56,7 +56,7 @@ def cause(error: Exception) -> str:
 
 def fault(error: BaseException) -> dict[str, object]:
     """An unexpected exception's type and place. Its message may quote a patient's value, so is left out."""
-    frames = traceback.extract_tb(error.__traceback__)
+    frames = [*traceback.extract_tb(error.__traceback__), *getattr(error, "frames_elsewhere", ())]
     return {
         "error": type(error).__name__,
         "at": [f"{Path(frame.filename).name}:{frame.lineno} {frame.name}" for frame in frames],

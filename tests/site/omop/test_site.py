@@ -2,9 +2,12 @@
 
 import os
 import shutil
+from contextlib import suppress
+from itertools import count
 
 import msgspec
 import numpy as np
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -30,11 +33,15 @@ from fedeffect.site.access.policy import (
     write_policy,
 )
 from fedeffect.site.copies import cohorts_folder
+from fedeffect.site.omop.cohorts import Cohorts
 from fedeffect.site.omop.offer import Offer
 from fedeffect.site.omop.past import PastCohorts
+from fedeffect.site.tasks.killable import Lost
 from fedeffect.site.tasks.workspaces import bytes_under
+from fedeffect.site.troubles import MachineFault
 from fedeffect.study.omop.design import design_of
 from fedeffect.study.parse import parse_study
+from fedeffect.support.checkpoints import OverLimit
 from fedeffect.wire.decisions import SITS_OUT
 from tests.data.omop import hospitals
 from tests.data.omop import records as cdm
@@ -43,18 +50,32 @@ from tests.site.harness import Hospital, until
 from tests.site.loading.homes import Site
 
 ALLOWED = Policy(omop=OmopRules(domains=("condition", "drug", "measurement")))
-SLOW_COMPILER = """
+CHANGED_COMPILER = """
 import time
 from fedeffect.data.omop import compiler
+from fedeffect.site.tasks import killable, scheduler
 from fedeffect.support import checkpoints
 find_patients = compiler.find_patients
-def slowly(*arguments):
+def changed(engine, tables, design, *arguments):
+{}
+    return find_patients(engine, tables, design, *arguments)
+compiler.find_patients = changed
+for _ in range(3):  # a process that is started later would lack this change
+    killable.fork_ahead()
+"""
+SLOW_COMPILER = CHANGED_COMPILER.format("""
     for _ in range(30):
         time.sleep(0.05)
-        checkpoints.check()
-    return find_patients(*arguments)
-compiler.find_patients = slowly
-"""
+        checkpoints.check()""")
+DEAF_COMPILER = CHANGED_COMPILER.format("""
+    if design.horizon < 100:
+        print("deaf", file=sys.stderr, flush=True)
+        time.sleep(3600)""")
+DEAF_COMPILER += "scheduler.UNLISTED_S = 0"
+SPILLING_COMPILER = CHANGED_COMPILER.format("""
+    with (engine.folder() / "spilt").open("wb") as file:
+        file.truncate(engine.disk_bytes + 1)
+    engine.check_disk()""")
 
 
 def question(**changes):
@@ -132,6 +153,47 @@ async def test_a_cohort_that_is_being_compiled_outlasts_its_round(site):
     site.script.tasks.clear()
     assert (await site.script.ask("s", first_step(question()), 1)).route == "summary"
     assert site.events.count("compiling") == 1
+
+
+async def test_a_cancelled_study_is_stopped_where_it_passes_no_checkpoint(site):
+    site.start(DEAF_COMPILER)
+    for study in "ab":
+        site.script.post(study, first_step(question(follow_up={"horizon": ord(study)})))
+    await until(lambda: "deaf" in site.events)
+    site.script.tasks.clear()
+    assert (await site.script.ask("plain", first_step(question()))).route == "summary"
+
+
+async def test_killing_the_node_ends_its_compiler(site):
+    site.start()
+    await site.script.ask("s", first_step(question()))
+    (compiler,) = psutil.Process(site.process.pid).children()
+    site.kill()
+
+    def has_ended():
+        with suppress(psutil.NoSuchProcess):
+            return compiler.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    assert await until(has_ended)
+
+
+async def test_a_study_that_needs_more_disk_than_the_policy_allows_is_declined(site):
+    site.start(SPILLING_COMPILER)
+    refusal = (await site.script.ask("s", first_step(question()))).refusal
+    assert refusal.status == "declined" and "disk_mb" in refusal.reason
+
+
+def test_a_cohort_whose_compiler_the_system_keeps_killing_is_over_the_limit(tmp_path, monkeypatch):
+    def killed(_):
+        raise Lost
+
+    site = Site(tmp_path, Source(path=str(hospitals.hospital(0, 60)[0].write(tmp_path / "cdm"))))
+    monkeypatch.setattr("fedeffect.site.omop.cohorts.system_kills", count().__next__)
+    cohorts = Cohorts(site.cohorts.folder, site.loader.source, site.loader.store, killed)
+    for expected in (*[MachineFault] * 3, OverLimit):
+        with pytest.raises(expected):
+            cohorts.compiled(design_of(question()), ALLOWED)
 
 
 def test_unpinned_cohorts_go_when_old_or_when_room_is_short(tmp_path):

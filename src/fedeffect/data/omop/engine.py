@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
-from fedeffect.data.omop.manifest import Allowance
+from fedeffect.data.omop.manifest import Allowance, OverDisk
 from fedeffect.data.sources.source import TableError, Unreadable
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
@@ -29,7 +29,6 @@ U = TypeVar("U")
 
 _FILES, _HELPER = "files", "store"
 _HELPER_MB = 150  # of the allowance, for each thread that works ahead
-_NO_DISK = "The cohort needs more disk than `resources.disk_mb` in policy.toml allows."
 _LOOK_EVERY_S = 0.05  # at whether a running query is still wanted; a judgement
 
 
@@ -131,7 +130,7 @@ class Engine:
         """DuckDB's own limit does not count the files of `folder`."""
         with suppress(FileNotFoundError):
             if sum(file.stat().st_size for file in self._spill.rglob("*")) > self.disk_bytes:
-                raise TableError(_NO_DISK)
+                raise OverDisk
 
 
 @contextmanager
@@ -178,7 +177,7 @@ def _explained(error: Exception) -> Exception:
     """DuckDB's own words may quote a row. Once a result is streaming, they come in Arrow's errors."""
     words = str(error)
     if "max_temp_directory_size" in words:
-        return TableError(_NO_DISK)
+        return OverDisk()
     if "Out of Memory Error" in words:
         return checkpoints.OverLimit()
     if isinstance(error, Damaged) or (isinstance(error, OSError) and error.errno):

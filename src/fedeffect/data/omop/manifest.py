@@ -5,6 +5,7 @@ import datetime
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 
+from fedeffect.data.sources.source import TableError
 from fedeffect.study.omop.design import Design
 from fedeffect.study.omop.domains import DOMAINS, Domain
 from fedeffect.study.omop.events import Provenance
@@ -30,6 +31,11 @@ class Allowance(Struct, frozen=True):
     threads: int = 2
     memory_mb: int = 512
     disk_mb: int = 20_480
+
+
+class OverDisk(TableError):
+    def __init__(self) -> None:
+        super().__init__("The work needs more disk than `resources.disk_mb` in policy.toml allows.")
 
 
 class Access(Struct, frozen=True):

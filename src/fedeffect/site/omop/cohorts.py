@@ -1,6 +1,7 @@
 """A site's compiled cohorts. A study is pinned to one, as it is to a snapshot of a flat table."""
 
 import math
+import operator
 import os
 import shutil
 import tempfile
@@ -10,28 +11,34 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
+from typing import Any
 
 from fedeffect.data.omop import sources
-from fedeffect.data.omop.manifest import RULES, Allowance, Problem, Unusable
+from fedeffect.data.omop.manifest import RULES, Allowance, OverDisk, Problem, Unusable
 from fedeffect.data.omop.store import Store, held
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source, TableError, Unreadable
 from fedeffect.site.access.budget import WINDOW_S, Aside
 from fedeffect.site.access.policy import Policy, Resources
-from fedeffect.site.tasks.memory import MB, give_back
-from fedeffect.site.tasks.workspaces import bytes_under, tasks_at_once, threads
+from fedeffect.site.omop.compiling import Compilation
+from fedeffect.site.tasks.killable import Lost
+from fedeffect.site.tasks.kills import MOST_KILLS
+from fedeffect.site.tasks.memory import MB, system_kills
+from fedeffect.site.tasks.workspaces import RELEASE, bytes_under, room_bytes, threads
+from fedeffect.site.troubles import MachineFault
 from fedeffect.study.omop.design import Design
 from fedeffect.support import checkpoints
 from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
 
 _SCRATCH = "tmp"
+_NO_DISK = "The study needs more disk than the site allows, by `disk_mb` in its policy."
 _ENGINE_SHARE = 0.4
 """Of `memory_mb`, for DuckDB's own buffers. It needs more beside them: journal/omop-cohorts.md."""
 _KEPT_SHARE = 0.25  # of `disk_mb`, for cohorts to which no study is pinned; a judgement
-_SHARES = 1.0, 0.5, 0.25, 0.25, 0.25, 0.25
+_SHARES, _LEAST_SHARE = (1.0, 0.5), 0.25
 """Of the allowance, for the cohorts that are compiled at once, so that a huge one holds up no small one."""
 
 
@@ -57,9 +64,17 @@ class Cohorts:
     One that no study is pinned to is kept while the privacy budget may need it, if there is room.
     """
 
-    def __init__(self, folder: Path, source: Callable[[], Source], store: Callable[[], Store]) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        source: Callable[[], Source],
+        store: Callable[[], Store],
+        run: Callable[[Callable[[], Any]], Any] = operator.call,
+    ) -> None:
+        """A node gives a way to `run` the compiler in a process that it can kill."""
         self.folder = folder
-        self._source, self._store = source, store
+        self._source, self._store, self._run = source, store, run
+        self._kills = Counter[str]()  # by key, how often the system has ended that process for its memory
         self._opened: dict[str, StoredCohort] = {}
         self._compiled: dict[str, str] = {}
         """The version that came of each store, design and access."""
@@ -91,25 +106,19 @@ class Cohorts:
 
     def compiled(self, design: Design, policy: Policy) -> StoredCohort:
         """The design's cohort in the store. Raises `Unusable` and `TableError`."""
-        from fedeffect.data.omop import compiler  # a site of a flat table never loads DuckDB
-
         source, store, access = self._source(), self._store(), policy.omop_access()
         key = sources.key_of(store.version, source, design, access)
         if cohort := self._reused(key):
             return cohort
-        with (
-            self._turn(key, max(tasks_at_once(policy.resources), 2)) as share,
-            self.reading(store) as scratch,
-        ):
+        with self._turn(key) as share, self.reading(store) as scratch:
             if cohort := self._reused(key):
                 return cohort
             (folder := scratch / "cohort").mkdir()
-            try:
-                compiler.compile_cohort(
-                    source, design, access, allowance(policy.resources, share), folder, store
-                )
-            finally:
-                give_back()
+            allowed = allowance(policy.resources, share)
+            stored = store.folder, store.index, store.counts
+            store.counts = self._compile(
+                key, Compilation(RELEASE, source, design, access, allowed, folder, *stored)
+            )
             version = self._keep(StoredCohort(folder))
             if not (cohort := self.open(version)):
                 raise Damaged(self.folder / version)
@@ -128,12 +137,27 @@ class Cohorts:
 
         return lambda design: latest().get(design.digest) or self.compiled(design, policy)
 
+    def _compile(self, key: str, compilation: Compilation) -> Any:
+        if self._kills[key] >= MOST_KILLS:
+            raise checkpoints.OverLimit
+        kills = system_kills()
+        try:
+            return self._run(compilation.run)
+        except OverDisk:
+            raise Unusable(Problem(_NO_DISK, is_denied=True)) from None
+        except Lost as error:
+            self._kills[key] += system_kills() > kills
+            raise MachineFault(str(error)) from None
+
     @contextmanager
-    def _turn(self, state: str, at_once: int) -> Iterator[float]:
-        """A task that waits here passes no checkpoint, or the one that it waits for could pause for it."""
+    def _turn(self, state: str) -> Iterator[float]:
+        """A task that waits here passes no checkpoint, or the one that it waits for could pause for it.
+
+        Only the scheduler limits how many are compiled at once, since it knows which of them have paused.
+        """
         with self._changed:
-            self._changed.wait_for(lambda: len(self._compiling) < at_once and state not in self._compiling)
-            share = max(Counter(_SHARES) - Counter(self._compiling.values()))
+            self._changed.wait_for(lambda: state not in self._compiling)
+            share = max({*_SHARES} - {*self._compiling.values()}, default=_LEAST_SHARE)
             self._compiling[state] = share
         try:
             yield share
@@ -251,5 +275,5 @@ class DesignCohorts:
             raise Unusable(Problem(reason, is_denied=True))
 
     def current(self, aside: Aside = nullcontext) -> StoredCohort:
-        with aside(), checkpoints.watched(self.checkpoint, checkpoints.room_bytes):
+        with aside(), checkpoints.watched(self.checkpoint, partial(room_bytes, self.policy.resources)):
             return self.cohorts.compiled(self.design, self.policy)

@@ -8,15 +8,12 @@ does the task. Only the node and that child see what a pool pickles. journal/lar
 import ctypes
 import multiprocessing
 import os
-import signal
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
-
-import threadpoolctl
 
 from fedeffect.cohort.store import WorkStore
 from fedeffect.cohort.workspace import Workspace
@@ -27,10 +24,10 @@ from fedeffect.messages.request import encoded
 from fedeffect.site import answers
 from fedeffect.site.events import Events
 from fedeffect.site.tasks import memory
+from fedeffect.site.tasks.killable import Killable, prepare_child
 from fedeffect.site.tasks.workspaces import RELEASE, Abandoned
 from fedeffect.study.table import Table
 from fedeffect.support import checkpoints
-from fedeffect.support.threads import bound_starts
 
 LEAST_ROWS = 100_000
 """At a smaller site, starting a process would take longer than the task (journal/site-node.md)."""
@@ -62,6 +59,7 @@ class Offloader:
         self._idle: list[_Child] = []  # with the last used last
         self._busy = 0
         self._crowded_s = 0.0
+        self.compilers = Killable()
 
     def answer(
         self,
@@ -98,6 +96,7 @@ class Offloader:
 
     def rest(self, idle_s: float = IDLE_S) -> None:
         """Ends each child that has had no task for so long."""
+        self.compilers.rest(idle_s)
         with self._lock:
             for child in [each for each in self._idle if time.monotonic() >= each.used_at + idle_s]:
                 self._idle.remove(child)
@@ -180,13 +179,7 @@ def _begin(shared: Any, release: str) -> None:
     if release != RELEASE:  # the package was upgraded under the running node
         os._exit(0)
     _shared, shared.pid = shared, os.getpid()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    with suppress(OSError):  # a system that is out of memory should end this process, and not the node
-        Path("/proc/self/oom_score_adj").write_text("1000")
-    threadpoolctl.threadpool_limits(1)
-    memory.keep_between_blocks()
-    memory.settle()
-    bound_starts()
+    prepare_child()
     threading.Thread(target=_exit_with_node, daemon=True).start()
 
 

@@ -138,7 +138,10 @@ class Responder:
         self._home = home
         self._policy = policy or home.policy()  # the last that was registered, by which the node loads
         self.loader = Loader(home, lambda: self._policy)
-        self._cohorts = Cohorts(cohorts_folder(home), self.loader.source, self.loader.store)
+        self.cores = Offloader(events)
+        self._cohorts = Cohorts(
+            cohorts_folder(home), self.loader.source, self.loader.store, self.cores.compilers.run
+        )
         self._omop_offer = Offer(self._cohorts)
         self._offers: dict[tuple[str, Limits, tuple[str, ...], tuple[str, ...]], site_api.Registration] = {}
         self._kept_versions: set[str] = set()
@@ -148,7 +151,6 @@ class Responder:
         self.approvals = Approvals(database, DecisionStore(home).rejected)
         self._outbox, self._budget = Outbox(database), Budget(database, budget_folder(home))
         self._workspaces, self._room_until = Workspaces(home.work_folder), 0.0
-        self.cores = Offloader(events)
 
     def registration(self, policy: Policy) -> site_api.Registration:
         """Reads a file again if it has changed. The gate trims this to what the policy allows."""
