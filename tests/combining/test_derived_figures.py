@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.worlds.confounding import BY_A_YEAR, TIMED, by_frailty, by_severity, errors_off, hospitals
-from tests.worlds.wards import check, run
+from tests.worlds.wards import EXACT, check, run
 
 CONTROLS = [f"control_{at}" for at in range(6)]
 
@@ -100,6 +100,20 @@ def test_a_subgroup_that_confounds_the_early_risks_is_allowed_for(days):
     assert estimate.survival.curve[0].difference.estimate > 0.15
     assert max(errors_off(*each) for each in over_time(estimate)) < 2.5
     assert max(errors_off(site.hazard_ratio, 1.0) for site in estimate.sites) < 2.5
+
+
+@pytest.mark.parametrize("usual_days", [1500, 100])
+def test_the_curves_allow_for_the_imbalance_that_strata_leave_at_each_time(usual_days):
+    """It lies mostly among the sickest, whose events come first."""
+    sites = hospitals(by_severity, 40_000, 40_000, usual_days=usual_days)
+    estimate = run(sites, **TIMED, follow_up=BY_A_YEAR, matching={"strata": 3}).estimate
+    assert max(errors_off(*each) for each in over_time(estimate)) < 2.5
+
+
+def test_a_curve_that_reaches_certainty_early_allows_for_one_patient_who_is_left():
+    sites = hospitals(by_frailty, 500, 500, days=(12, 12))
+    for point in run(sites, EXACT, **TIMED, follow_up=BY_A_YEAR).estimate.survival.curve:
+        assert max(point.treated.low, point.control.low) < 1 - 1 / 500
 
 
 def test_a_lacking_covariate_that_confounds_only_the_early_risks_is_allowed_for():

@@ -63,15 +63,17 @@ def test_a_site_in_other_units_does_not_move_the_others_under_default_bounds(fac
     sites[0]["y"] *= factor
     monkeypatch.setattr(planner, "agree_conventions", lambda *_: ())  # or the site would refuse
 
-    def stays(**noise):
+    def moves(**noise):
         found, before = run(sites, **noise).estimate, run(hospitals(), **noise).estimate
         assert found.sites[0].status == "discordant"
         pairs = zip([found, *found.sites[1:]], [before, *before.sites[1:]], strict=True)
         headline, *others = (abs(now.effect.estimate - was.effect.estimate) for now, was in pairs)
-        return headline < 0.05 and max(others) < 0.1
+        return headline, max(others)
 
-    assert stays(mu=math.inf)
-    assert sum(stays(draw=draw) for draw in range(7)) >= 5  # noise alone passes a limit in one draw of seven
+    limits = [0.05, 0.1]
+    assert np.less(moves(mu=math.inf), limits).all()
+    # Noise alone passes a limit in one draw of five.
+    assert (np.sqrt(np.mean(np.square([moves(draw=draw) for draw in range(12)]), axis=0)) < limits).all()
 
 
 def test_other_units_in_the_cohorts_rows_alone_do_not_swamp_the_other_sites():

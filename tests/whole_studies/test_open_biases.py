@@ -70,8 +70,9 @@ def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide(
         for own in sites.values():
             has_cost = random.random(4000) < expit(np.log(0.3 / 0.7) + 0.5 * own["risk"])
             own["days"] = (has_cost * random.lognormal(8, 1, 4000)).round()
-        curve = run(sites, modifiers=["age", "diabetes"], features=None).estimate.modifiers["age"]
-        return np.median([point.effect.high - point.effect.low for point in curve])
+        found = run(sites, modifiers=["age", "diabetes"], features=None).estimate
+        curve = np.median([point.effect.high - point.effect.low for point in found.modifiers["age"]])
+        return curve / (found.effect.high - found.effect.low)  # both allow for costs that the bounds cut
 
     widths = list(map(width, range(9)))
     limit = 2 * np.median(widths)

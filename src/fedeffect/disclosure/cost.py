@@ -281,6 +281,7 @@ class _Reading:
         return (
             means
             + self._told(f"imbalance {name}", weight, 0)
+            + self._told(f"imbalance {name} by time", _HALF * weight)
             + self._told(f"effects {name}", self._plan.rows_each, 0)
             + self._told(f"rates {name}", weight, sealed.DENOMINATORS)
             + self._told(f"uncarried {name}", self._plan.rows_each, sealed.MEMBERS) * 2

@@ -40,10 +40,15 @@ def test_the_headline_follows_the_one_site_of_ten_that_has_a_confounder(late, is
 
 @pytest.mark.parametrize("lacking", [2, 5])
 def test_sites_that_record_a_confounder_for_an_eighth_of_their_patients_lack_it_too(lacking):
+    """The estimate is that of the other sites, which by chance is itself two standard errors off."""
     sites = {f"site_{at}": hospital(at, has_lactate=True) for at in range(6)}
+    study = BINARY | {"covariates": ["age", "lactate", "diabetes"]}
+    others = run(dict([*sites.items()][lacking:]), **study).estimate
     for columns in [*sites.values()][:lacking]:
         columns["lactate"][np.arange(ROWS) % 8 > 0] = np.nan
-    assert covers(run(sites, **BINARY, covariates=["age", "lactate", "diabetes"]).estimate.effect, 0.0)
+    found = run(sites, **study).estimate
+    assert set_aside(found) == [*sites][:lacking]
+    assert found.effect.estimate == pytest.approx(others.effect.estimate, abs=others.standard_error)
 
 
 def with_a_swapped_site(lacking):

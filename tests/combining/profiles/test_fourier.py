@@ -112,17 +112,6 @@ def sinusoids():
 
 
 def test_a_results_curve_along_a_modifier_agrees_with_predict(sinusoids):
-    others = norm.ppf(np.arange(0.5, 100) / 100)
-    gaps = []
-    for done, values, _, estimate, _ in sinusoids:
-        profiles = MemoryTable.of({"a": np.repeat(values, 100), "b": np.tile(others, len(values))})
-        found = np.array([each.estimate for each in done.predict(profiles)])
-        a = profiles.read("a", 0, profiles.rows)
-        gaps.append(estimate - [found[np.isclose(a, value)].mean() for value in values])
-    assert np.sqrt(np.mean(np.square(gaps), axis=0)).max() < 0.045
-
-
-def test_it_agrees_more_closely_over_the_patients_own_other_modifier(sinusoids):
     """A curve averages over the patients' own `b`, whose mean near a point is up to 0.036 by chance."""
     others = norm.ppf(np.arange(0.5, 100) / 100)
     sites = tables(ripple).values()

@@ -6,7 +6,6 @@ import pytest
 
 from tests.whole_studies.random.checking import figures
 from tests.whole_studies.random.worlds import World
-from tests.worlds.wards import known
 
 
 def test_every_figure_of_random_studies_is_near_its_truth():
@@ -33,7 +32,6 @@ def test_a_main_outcome_that_everyone_soon_has_spoils_no_weights(seed):
     assert not [each for each in figures(world, world.run().estimate) if abs(each.errors) > 4]
 
 
-@known("W91: a point of the curve with next to nobody left at risk has next to no variance")
 def test_a_curve_that_reaches_certainty_early_keeps_its_intervals():
     world = World.drawn(80750)
     assert not [each for each in figures(world, world.run().estimate) if abs(each.errors) > 5]

@@ -3,7 +3,8 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from functools import cache
+from functools import cache, partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -32,6 +33,7 @@ mean. It is a judgement, and sets the width of the bounds where an arm is empty.
 
 _SURE = 2.0  # standard deviations of the noise
 _MANY_NOISES = 5.0
+_NEARLY_ALL = 0.9, 0.99
 FEW_EVENT_FREE = 0.05  # an arm with a smaller share of such patients has next to no follow-up to lack
 _MANY_EVENT_FREE = 0.15
 _MOST_LATE_RISE = 5.0
@@ -128,19 +130,36 @@ class Reading:
 
         The data cannot tell whether their columns confound it, or follow from the treatment.
         """
-        return self.moved_by_subgroups(lambda reading: reading.totals.means(reading.totals.plan.headline))
+        return self._move(lambda reading: reading.totals.means(reading.totals.plan.headline)).if_clear
 
     def moved_by_subgroups(self, arms_in: Callable[["Reading"], TwoArms | None]) -> float:
-        """The same, for any difference in the whole cohort. A bias may be large early, and gone by the
-        horizon."""
+        """The same, for a figure of the curves. A bias may be large early, and gone by the horizon.
+
+        Once the curve is clearly moved somewhere, a fainter move elsewhere is no longer taken for chance.
+        """
+        move = self._move(arms_in)
+        if move.if_clear or not self._is_curve_moved:
+            return move.if_clear
+        return move.size + math.copysign(math.sqrt(move.noise), move.size)
+
+    @cached_property
+    def _is_curve_moved(self) -> bool:
+        edges = range(len(self.totals.plan.headline.edges))
+        return any(self._move(partial(Reading.risks_by, by=by)).if_clear for by in edges)
+
+    def _move(self, arms_in: Callable[["Reading"], TwoArms | None]) -> "_Move":
         if not self.totals.plan.model_sets:
-            return 0.0
+            return _Move()
         plain, given = arms_in(self), arms_in(self.given_subgroups(0))
         if plain is None or given is None:
-            return 0.0
+            return _Move()
         control, treated = (given.values - plain.values).tolist()
         chance = _by_chance(plain.standard_error(), given.standard_error())
-        return _if_clear(treated - control, chance, float(total(plain.noise + given.noise)))
+        return _Move(treated - control, chance, float(total(plain.noise + given.noise)))
+
+    def risks_by(self, by: int) -> TwoArms | None:
+        """The headline's, at the edge with this place."""
+        return self.curve[by] if self.headline and self.course(self.totals.plan.headline) else None
 
     def ratio_by_subgroups(self, ratio: RatioOf) -> float:
         """The same, for the log of the headline's hazard ratio or rate ratio."""
@@ -156,7 +175,7 @@ class Reading:
             noise += float(share * np.square(its.standard_error))
         plain, given = found
         chance = _by_chance(plain.standard_error, given.standard_error)
-        return _if_clear(given.estimate - plain.estimate, chance, noise)
+        return _Move(given.estimate - plain.estimate, chance, noise).if_clear
 
     def beyond_headline(self, by_subgroups: float, share: float) -> Floats:
         """The further allowances of a figure that the subgroups move so, and that has this share of the
@@ -335,7 +354,9 @@ class Reading:
         values = floats([each.values for each in (*points, risks)]).T
         variances = floats([np.diag(each.covariance) for each in (*points, risks)]).T
         rising = floats([*map(rising_to_last, values, variances)]).T
-        return [replace(each, values=values) for each, values in zip(points, rising, strict=False)]
+        # Once an arm seems to have nobody left, its hazards have no variance. Some may be left all the same.
+        noise = np.maximum([each.noise for each in points], risks.noise * ramp(rising[:-1], *_NEARLY_ALL))
+        return [replace(each, values=rising[at], noise=noise[at]) for at, each in enumerate(points)]
 
     @cached_property
     def curve_shortfall(self) -> Floats:
@@ -394,8 +415,16 @@ class Reading:
         return replace(self, model_bias=network.bias + network.by_subgroups)
 
 
-def _if_clear(move: float, by_chance: float, noise: float) -> float:
-    return move * (abs(move) > by_chance + _SURE * math.sqrt(noise))
+class _Move(NamedTuple):
+    """What adjusting for the subgroups adds to a figure."""
+
+    size: float = 0.0
+    by_chance: float = 0.0
+    noise: float = 0.0  # a variance
+
+    @property
+    def if_clear(self) -> float:
+        return self.size * (abs(self.size) > self.by_chance + _SURE * math.sqrt(self.noise))
 
 
 def _by_chance(plain: float, given: float) -> float:

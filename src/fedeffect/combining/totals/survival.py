@@ -8,19 +8,23 @@ from functools import partial
 import numpy as np
 from msgspec.structs import astuple
 
+from fedeffect.combining.estimate.figure import one_sided
 from fedeffect.combining.estimate.intervals import multiplied
 from fedeffect.combining.estimate.types import ArmRate, Arms, AtRisk, Interval, Rates, Survival, SurvivalPoint
 from fedeffect.combining.totals.counts import least_shown
 from fedeffect.combining.totals.hazards import Course, LogRatio
 from fedeffect.combining.totals.network import Network
-from fedeffect.combining.totals.ratios import CONTROL, TREATED, TwoArms
+from fedeffect.combining.totals.ratios import CONTROL, DIFFERENCE, TREATED, TwoArms
 from fedeffect.combining.totals.reading import Reading
 from fedeffect.combining.totals.stating import Contrast, unbiased
+from fedeffect.exact.linalg import dot
 from fedeffect.exact.maths import Floats, floats, log, total
 from fedeffect.exact.monotone import rising_to_last
 from fedeffect.messages.score.plan import CURVE_EDGES, CURVE_POINTS
+from fedeffect.messages.score.sealed import BY_TIME
 
 _DEGREES = 1e6
+_SURE = 2.0  # standard deviations of the noise
 
 
 def survival(network: Network, headline: Interval) -> Survival | None:
@@ -90,10 +94,9 @@ def _risks(reading: Reading, by: int) -> Contrast | None:
     if course is None or headline is None or (reading.stops_short and by > course.followed_to()):
         return None
 
-    def arms_in(its: Reading) -> TwoArms | None:
-        return its.curve[by] if its.headline and its.course(its.totals.plan.headline) else None
-
-    return _with_allowances(reading, headline, arms_in, _missed(reading, course)[:, by])
+    arms_in = partial(Reading.risks_by, by=by)
+    worth = floats([np.less_equal(CURVE_EDGES, course.edges[by]), np.zeros(CURVE_POINTS)])
+    return _with_allowances(reading, headline, arms_in, worth, _missed(reading, course)[:, by])
 
 
 def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
@@ -101,7 +104,9 @@ def _time_lost(reading: Reading, *, to_either: bool) -> Contrast | None:
     if course is None or reading.headline is None or reading.stops_short:
         return None
     arms_in = partial(_lost_in_each_arm, to_either=to_either)
-    return _with_allowances(reading, reading.headline, arms_in, _missed_time(reading, course))
+    left = 1 - (np.arange(CURVE_POINTS) + 0.5) / CURVE_POINTS
+    worth = floats([left, left * to_either])
+    return _with_allowances(reading, reading.headline, arms_in, worth, _missed_time(reading, course))
 
 
 def _lost_in_each_arm(reading: Reading, *, to_either: bool) -> TwoArms | None:
@@ -127,17 +132,32 @@ def _missed(reading: Reading, course: Course) -> Floats:
 
 
 def _with_allowances(
-    reading: Reading, headline: Contrast, arms_in: Callable[[Reading], TwoArms | None], missed: Floats
+    reading: Reading,
+    headline: Contrast,
+    arms_in: Callable[[Reading], TwoArms | None],
+    worth: Floats,
+    missed: Floats,
 ) -> Contrast | None:
     """A figure of the weighted curves has the part of the headline's bias that has accrued by then, or more
-    where that can be measured."""
+    where that can be measured. `worth` is what each kind of ending adds to it, in each interval."""
     if (arms := arms_in(reading)) is None:
         return None
     accrued = min(float(np.max(arms.values / np.maximum(headline.arms.values, 1e-12))), 1.0)
     either_way = reading.trimmed * abs(float(arms.values[1] - arms.values[0])) + float(np.abs(missed).max())
     further = reading.beyond_headline(reading.moved_by_subgroups(arms_in), accrued)
+    by_imbalance = one_sided(-_imbalance(reading, headline, worth))
+    further += np.maximum(by_imbalance - accrued * one_sided(-headline.arms.imbalance), 0.0)
     below, above = (accrued * floats(headline.allowances) + either_way + further).tolist()
     return Contrast(arms, (below, above), correction=headline.correction * accrued)
+
+
+def _imbalance(reading: Reading, headline: Contrast, worth: Floats) -> float:
+    """What matching or strata leave in such a figure, unless noise could explain it."""
+    if (part := reading.totals.part(BY_TIME)) is None:
+        return 0.0
+    slopes = (worth[..., None] * DIFFERENCE / headline.arms.denominators).ravel()
+    found = float(dot(slopes, part.values.ravel()))
+    return found * (abs(found) > _SURE * math.sqrt(dot(slopes * slopes, part.variances.ravel())))
 
 
 def rates(network: Network, arms: Arms) -> Rates | None:

@@ -183,6 +183,9 @@ class Censoring:
         raised = evening.repeat(np.diff(EDGE_CELLS), axis=1)
         return Uncensored(self.clock, usual * raised, raised)
 
+    def prospects(self, block: Block, fitted: Fitted) -> Prospects:
+        return _timed(block, fitted, self.patient_scale, self.levels).prospects
+
     def scores(self, block: Block, fitted: Fitted) -> tuple[Modelled, Floats]:
         """The main outcome, and the weight that each row needs in each interval."""
         timed = _timed(block, fitted, self.patient_scale, self.levels)

@@ -6,13 +6,14 @@ import numpy as np
 
 from fedeffect.cohort.rows import Ending, FollowUp, Places
 from fedeffect.exact.fused import fused, look_up
-from fedeffect.exact.maths import Floats, floats, total
+from fedeffect.exact.maths import Floats, exp, floats, log, total
 from fedeffect.exact.row_sums import ONE, Whole, exposures, masked_sums, rounded, summed
 from fedeffect.learner.interface import in_own_arm
 from fedeffect.messages.score import sealed
 from fedeffect.messages.score.pilot import effect_limits
 from fedeffect.messages.score.plan import (
     CLIP_FACTOR,
+    CURVE_EDGES,
     FINE_EDGES,
     LATE,
     LEAST_NOISE,
@@ -274,13 +275,31 @@ def _uncarried(members: Floats, risks: Floats, factors: Floats) -> Whole:
 
 def imbalance_sums(measure: Measure, rows: WeightedRows, outcome: Modelled) -> Whole:
     """The part "imbalance". Where weights are limited, the outcome's model makes up the rest."""
-    most = tuple(measure.if_even.score_bound.tolist())
-    gaps = (rows.arms * rows.weights - rows.members) * np.minimum(rows.affordable(Heaviest(most, most)), 1.0)
+    gaps = _gaps(measure, rows)
     steps = Steps.of(measure).scored[:, None]
     terms = floats([gaps, gaps * (outcome.means - measure.outcome_plan.mean)])
     terms = rows.by_patient(rounded(terms, steps))
     furthest = rounded(CLIP_FACTOR * sealed.imbalance_noise(measure)[..., None], steps)
     return summed(terms.clip(-furthest, furthest).reshape(4, -1))
+
+
+def imbalance_by_time(headline: Measure, rows: WeightedRows, endings: Floats) -> Whole:
+    """The part `sealed.BY_TIME`, from `Prospects.endings`. The usual ones are taken off, as they cancel."""
+    shares = floats(headline.plan.time_scale)[_EDGES.searchsorted([0.0, *CURVE_EDGES])]
+    usual = -np.diff(exp(shares * log(max(1 - headline.outcome_plan.mean, 1e-6))))
+    centred = endings - floats([usual, 0 * usual])[..., None, None]
+    steps = Steps.of(headline).scored[:, None]
+    terms = rows.by_patient(rounded(_gaps(headline, rows) * centred, steps)).reshape(2 * len(usual), 2, -1)
+    furthest = CLIP_FACTOR * sealed.by_time_noise(headline)[:, None] * steps
+    kept = furthest / np.maximum(np.sqrt(total(terms * terms, 0)), furthest)
+    return summed(np.trunc(terms * kept)).ravel()
+
+
+def _gaps(measure: Measure, rows: WeightedRows) -> Floats:
+    """(arms, rows): how far each row's weight in an arm exceeds its part in the population."""
+    most = tuple(measure.if_even.score_bound.tolist())
+    share = np.minimum(rows.affordable(Heaviest(most, most)), 1.0)
+    return floats((rows.arms * rows.weights - rows.members) * share)
 
 
 def evidence_sums(measure: Measure, rows: WeightedRows, evidence: Floats) -> Whole:

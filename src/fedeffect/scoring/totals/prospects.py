@@ -1,6 +1,7 @@
 """What a model of a timed outcome expects of each patient, through the rest of her follow-up."""
 
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -51,6 +52,13 @@ class Prospects:
         return matmul(shares[:, :-1].reshape(-1, len(edges)), coefficients).reshape(
             2, len(self.knots) - 1, -1
         )
+
+    def endings(self, edges: Sequence[float]) -> Floats:
+        """(the event and a competing one, intervals, arms, rows): the chance of each between these edges."""
+        spans = replace(self, knots=_EDGES.searchsorted(edges)).spans
+        risks, staying = _in_intervals(self.event, self.competing, spans)
+        reached = np.multiply.accumulate(np.vstack([np.ones_like(staying[:1]), staying[:-1]]))
+        return floats([reached * risks, reached * (1 - staying - risks)])
 
     def stakes(self, arm: int) -> Floats:
         """(fine intervals, rows): the slope of the risk by the horizon on the log hazard in each."""
