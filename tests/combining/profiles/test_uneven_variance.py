@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedeffect.study.memory import MemoryTable
-from tests.worlds.wards import run
+from tests.worlds.wards import BINARY, known, run
 
 ROWS, SITES, SHARE = 6000, 4, 0.08
 IN_ICU = MemoryTable.of({"icu": np.ones(1)})
@@ -76,3 +76,22 @@ def test_the_search_does_not_fit_the_noise_in_such_patients():
         errors += [*(days - mean)]
     found = run(sites, covariates=[*names, "icu"], features=None).estimate
     assert found.standard_error < 1.15 * 2 * np.std(errors) / math.sqrt(len(errors))
+
+
+def care_homes_and_households(seed, rows=6000):
+    """A tenth live in homes of 50, and the rest in pairs. Clusters are treated whole, and differ in risk."""
+    random, places = np.random.default_rng(seed), np.arange(rows)
+    in_care = places < rows // 10
+    home = np.where(in_care, places // 50, rows + places // 2)
+    treated, risk = (random.random(2 * rows) < 0.5)[home], random.uniform(0.1, 0.6, 2 * rows)[home]
+    died = random.random(rows) < risk - 0.05 * treated
+    return {"in_care": 1.0 * in_care, "home": 1.0 * home, "treated": 1.0 * treated, "died": 1.0 * died}
+
+
+@known("W95: the curves' squared errors are summed over patients, so all levels share one design effect")
+def test_a_level_whose_clusters_are_large_is_about_as_wide_as_its_subgroup():
+    sites = {f"site_{at}": care_homes_and_households(at) for at in range(4)}
+    study = {"covariates": ["in_care"], "modifiers": ["in_care"], "subgroups": {"care": "in_care = 1"}}
+    found = run(sites, **BINARY, **study, cluster="home").estimate
+    (level,) = (point.effect for point in found.modifiers["in_care"] if point.value == "1")
+    assert level.high - level.low > 0.75 * (found.subgroups["care"].high - found.subgroups["care"].low)
