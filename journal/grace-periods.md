@@ -108,6 +108,9 @@ So the Census counts S for each outcome, and the S that U would imply. Their rat
 
 With 3% bleeding in 20,000 patients, both arms were within 0.006 of the truth in each of five orders of events and starts, and with a harm at once.
 
+That was not enough where a fifth bleed early and never start. The model of starting also reads their later days, so it understates everyone else's chance, and their weights under "start" add up to too much: 0.37 against 0.43, for 0.40 in both.
+So for each outcome a site moves the starts that those days lacked back to the others, with one factor for each day. It is worked out from the early patients' own shortfall, so it is 1 if the outcome sways nothing, however small the site. Three seeds then gave differences of 0.013, -0.002 and -0.003, with a standard error of 0.011.
+
 It costs one more pass over the days of choice in the Census and in Score, at a site that has such events. An outcome with its own weights sums its hazards over every row.
 
-**What is left.** If the drug prevents such an outcome on its first day, the data look like events that prevent starts, and that day's benefit is partly lost. The main outcome's interval allows for that doubt, and a further outcome's does not.
+**What is left.** A `count` or `days` is settled by no record, so it takes the usual weights, and rests on the model of starting to learn that a record prevents a start. If the drug prevents such an outcome on its first day, the data look like events that prevent starts, and that day's benefit is partly lost. The main outcome's interval allows for that doubt, and a further outcome's does not.

@@ -1,6 +1,6 @@
 # A grace period lost a secondary outcome's early events
 
-**Found by** a tester: `grace_loses_early_secondary_events`.
+**Found by** a tester: `grace_loses_early_secondary_events` and `grace_measure_loses_early_events`.
 
 **How it showed.** Nobody started heparin after a bleed, and it did nothing. With bleeding as a secondary outcome, it seemed to prevent 20 bleeds in 1,000.
 

@@ -19,10 +19,10 @@ MEASURED = STUDY | {"outcome": "bled", "outcome_type": "binary"}
 MEASURED["measures"] = {"bled": {"concepts": "bleed", "days": [1, 30]}}
 
 
-def hospital(rng, barred_after, day=1, harm=0.0, count=10_000):
+def hospital(rng, barred_after, day=1, harm=0.0, risk=RISK, count=10_000):
     """A bleed on that day prevents any start from so many days later. A start may cause one at once."""
     made = Patients(rng, count)
-    bleed, start = np.where(made.chance(RISK), day, NEVER), np.full(count, NEVER)
+    bleed, start = np.where(made.chance(risk), day, NEVER), np.full(count, NEVER)
     for each in range(GRACE + 1):
         start = np.where((start == NEVER) & (each < bleed + barred_after) & made.chance(0.3), each, start)
     bleed = np.where(made.chance(harm), np.minimum(bleed, start), bleed)
@@ -52,6 +52,14 @@ def test_a_secondary_outcome_counts_for_both_strategies_until_it_comes(tmp_path,
 def test_so_does_a_measure_that_one_record_settles(tmp_path):
     arms = arms_of(MEASURED, tmp_path, 1)
     assert all(abs(arm.outcome.estimate - RISK) < 0.006 for arm in (arms.treated, arms.control))
+
+
+@pytest.mark.parametrize("document", [TIMED, MEASURED])
+def test_the_starts_that_a_common_outcome_prevents_are_not_missed_in_the_others(tmp_path, document):
+    """`grace_measure_loses_early_events`. With no history, the model of starting cannot learn of a bleed."""
+    document = document | {"entry": document["entry"] | {"excluded_covariates": ["bleed"]}}
+    arms = arms_of(document, tmp_path, 0, risk=0.3)
+    assert all(abs(arm.outcome.estimate - 0.3) < 0.015 for arm in (arms.treated, arms.control))
 
 
 def test_a_harm_on_the_day_of_a_start_counts_against_starting_alone(tmp_path):

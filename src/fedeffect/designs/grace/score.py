@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from fedeffect.cohort.rows import Ending, Places
 from fedeffect.designs import score
-from fedeffect.designs.grace.early import Early, early_outcomes
+from fedeffect.designs.grace.early import HEAVIEST, Early, Starting, early_outcomes
 from fedeffect.designs.grace.rows import Copies
 from fedeffect.designs.grace.section import Grace
 from fedeffect.designs.grace.sums import EARLY_TIES, SHAPES, WEIGHTS, Findings, Order
-from fedeffect.exact.maths import Floats, exp, floats, log
+from fedeffect.exact.maths import Floats, exp, floats, log, total
 from fedeffect.exact.message import Message
 from fedeffect.exact.row_sums import ONE, Whole, rounded, summed
 from fedeffect.learner.interface import Fitted, in_own_arm
@@ -24,11 +24,9 @@ from fedeffect.messages.request import header_of, question_of
 from fedeffect.messages.score.census import NOISE
 from fedeffect.messages.score.plan import CLIP_FACTOR
 from fedeffect.messages.score.sealed import TAILS
-from fedeffect.study.conditions import Mask
 from fedeffect.study.other_outcomes import every_outcome
 
 _KEEPING, _COARSE, _CHANCE, _LAST_CHANCE = range(4)
-_HEAVIEST = 1e4
 
 
 class Score(score.Score):
@@ -76,9 +74,11 @@ class Score(score.Score):
         outcomes = self._early(request)
         for span in self.cohort.spans() if outcomes else ():
             is_counted[self.cohort.table_rows(*span)] = self.cohort.block(*span, ()).first
-        for number, (early, chances) in outcomes.items():
+        for number, (early, starting) in outcomes.items():
             on_start = early.on_start(choices)
-            terms = floats([on_start, ~on_start * np.minimum(early.odds(chances), CLIP_FACTOR * NOISE)])
+            terms = floats(
+                [on_start, ~on_start * np.minimum(early.odds(starting.chances), CLIP_FACTOR * NOISE)]
+            )
             ties[number] = summed(rounded(terms * is_counted[early.entries])) / ONE
         return ties
 
@@ -89,7 +89,7 @@ class Score(score.Score):
         chances, view, grace = self._chances(request), cast(Copies, self.cohort.view), _days(request)
         last, _, ending, started = view.choices()
         settled = {
-            number: (early.entries, early.weights(view.choices(), its, after_choice[number], grace))
+            number: early.settled(view.choices(), its, after_choice[number])
             for number, (early, its) in self._early(request).items()
         }
 
@@ -130,9 +130,8 @@ class Score(score.Score):
                 refinement=refinement + signs * (other - taken) / FURTHER,  # as the plan's `doubt` does
                 kept=is_own,
                 own_weights={
-                    number: _with_settled(taken, entries, rows.treated, *each)
+                    number: each.weights(taken, entries, rows.treated, last[entries])
                     for number, each in settled.items()
-                    if each[0].searchsorted(entries[0]) < each[0].searchsorted(entries[-1], "right")
                 },
             )
 
@@ -141,8 +140,8 @@ class Score(score.Score):
     def subgroups_weighting(self, request: Message) -> score.Weighting:
         return self.weighting(request)
 
-    def _early(self, request: Message) -> dict[int, tuple[Early, Floats]]:
-        """By the outcome's number, with each entry's chance of a start on each day."""
+    def _early(self, request: Message) -> dict[int, tuple[Early, Starting]]:
+        """By the outcome's number."""
         scored = cast(Copies, self.cohort.view)
         outcomes = early_outcomes(question_of(request), scored.table, scored.choices())
         if not outcomes:
@@ -152,17 +151,19 @@ class Score(score.Score):
         listed = np.unique(np.concatenate([each.entries for each in outcomes.values()]))
         chances = np.zeros((len(listed), _days(request) + 1), np.float32)
 
-        def of_block(start: int, stop: int, fitted: Fitted) -> None:
+        def of_block(start: int, stop: int, fitted: Fitted) -> Floats:
             assert view.days is not None
             rows = cohort.table_rows(start, stop)
             places = np.minimum(listed.searchsorted(view.entries[rows]), len(listed) - 1)
             is_listed = listed[places] == view.entries[rows]
-            held = held_propensity(fitted.propensity[is_listed], usual)
-            chances[places[is_listed], view.days[rows[is_listed]]] = held
+            held, days = held_propensity(fitted.propensity, usual), view.days[rows]
+            chances[places[is_listed], days[is_listed]] = held[is_listed]
+            return floats([np.bincount(days, each, chances.shape[1]) for each in (None, rounded(held))])
 
-        list(models.each(of_block, cohort.spans()))
+        rows, starts = total(floats([*models.each(of_block, cohort.spans())]), 0)
         return {
-            at: (each, floats(chances[listed.searchsorted(each.entries)])) for at, each in outcomes.items()
+            at: (each, Starting(floats(chances[listed.searchsorted(each.entries)]), rows, starts / ONE))
+            for at, each in outcomes.items()
         }
 
     def _chances(self, request: Message) -> NDArray[np.float32]:
@@ -182,7 +183,7 @@ class Score(score.Score):
             waiting = _balanced_once(fitted.weights, held_propensity(fitted.propensity, usual), firsts)
             factors = floats([np.where(starts, fitted.weights, waiting), coarse, 1 - fitted.described])
             products = np.multiply.reduceat(factors, firsts, axis=1)
-            found[:_LAST_CHANCE, entries[firsts]] = products.clip(1 / _HEAVIEST, _HEAVIEST)
+            found[:_LAST_CHANCE, entries[firsts]] = products.clip(1 / HEAVIEST, HEAVIEST)
             found[:_CHANCE, entries[starts]] = factors[:_CHANCE, starts]
             is_last = days == last[entries]
             found[_LAST_CHANCE, entries[is_last]] = fitted.described[is_last]
@@ -191,22 +192,13 @@ class Score(score.Score):
         return found
 
 
-def _with_settled(
-    usual: Floats, entries: NDArray[np.int32], treated: Mask, early: Places, weights: Floats
-) -> Floats:
-    """Some rows' weights for one outcome. The entries that had it `early` have these in each arm."""
-    places = np.minimum(early.searchsorted(entries), len(early) - 1)
-    theirs = np.minimum(in_own_arm(treated, weights[:, places]), _HEAVIEST)
-    return np.where((early[places] == entries) & ~np.isnan(theirs), theirs, usual)
-
-
 def _balanced_once(balanced: Floats, chances: Floats, firsts: Places) -> Floats:
     """The weight of each day with no start. `firsts` are the places at which entries' days begin.
 
     Balancing corrects all of an entry's days much alike, so each day takes only its share of the correction.
     """
     days = np.diff(firsts, append=len(chances))
-    correction = np.maximum(balanced * (1 - chances), 1 / _HEAVIEST)
+    correction = np.maximum(balanced * (1 - chances), 1 / HEAVIEST)
     return exp(log(correction) / days.repeat(days)) / (1 - chances)
 
 
