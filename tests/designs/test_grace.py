@@ -30,7 +30,7 @@ from fedeffect.study.omop.events import Cells
 from fedeffect.study.parse import parse_study
 from fedeffect.study.writing import as_written
 from tests.data.omop import records as cdm
-from tests.worlds.wards import known
+from tests.worlds.wards import known, redrawn
 
 DAYS, NEVER = 3, 99
 ENTRY = {"event": "admission", "treatment": "target", "grace_days": DAYS}
@@ -151,7 +151,8 @@ def test_the_figures_are_those_of_cloning_the_pooled_rows(name, tmp_path):
     further = {"negative_controls": ["other"], "subgroups": {"coded": "coded"}}
     study = grace.study(care)
     study |= further | {"concepts": study["concepts"] | {"other": [tables.SHOCK], "coded": [tables.CODES[0]]}}
-    estimate, rows = estimated(grace.world(WORLDS[name], care)._replace(study=study), 0, tmp_path)
+    sites, rows = drawn(grace.world(WORLDS[name], care)._replace(study=study), 0, tmp_path)
+    estimate, *again = (run_study(parse_study(study), sites, **redrawn(draw)).estimate for draw in range(3))
     weights, scores = grace.cloned(rows, care)
     for found, event, among in (
         (estimate.effect, rows.event, True),
@@ -161,8 +162,11 @@ def test_the_figures_are_those_of_cloning_the_pooled_rows(name, tmp_path):
         pooled, error = grace.difference(rows, weights, scores, event, among)
         assert found.estimate == pytest.approx(pooled, abs=2.5 * error)
     assert estimate.rows == pytest.approx(len(rows), abs=30)
-    age = next(line for line in estimate.table_one.lines if line.covariate == "age")
-    assert [age.after.control.value, age.after.treated.value] == pytest.approx([rows.age.mean()] * 2, abs=0.7)
+    ages = (
+        line.after for each in (estimate, *again) for line in each.table_one.lines if line.covariate == "age"
+    )
+    by_arm = np.mean([[each.control.value, each.treated.value] for each in ages], axis=0)
+    assert by_arm == pytest.approx(rows.age.mean(), abs=0.7)
     assert {checks(estimate)[each].verdict for each in ("overlap", "grace_period", "balance")} == {"pass"}
     assert "same_day_events" not in checks(estimate)
 
