@@ -30,7 +30,10 @@ def cells(found):
     """The heat map's, by row, for a screen of one pair with this estimate."""
     figures = of_estimate(json.encode(to_builtins(found)), "", "died")
     pair = Pair(target="a", comparator="b")
-    return {name: cell for name, (cell,) in screens.heat_map(series(member(figures=figures, pair=pair))).rows}
+    return {
+        name: cell
+        for name, (cell,) in screens.heat_map(series(member(pair.name, figures=figures, pair=pair))).rows
+    }
 
 
 @known("W111: a cell with no ratio is left empty")
