@@ -10,7 +10,7 @@ from tests.data.omop.stay_worlds import SETS, WARD, atlas_visits, entry_study, v
 EXPORT = 3000
 
 
-def reasons(tmp_path, event, change):
+def doubted(tmp_path, event, change, origin="discharge"):
     """Those that could move the answer. `change` takes a patient's visits, and gives her period's end."""
     draw, database = random.Random(0), with_visit_kinds()
     for person in range(1500):
@@ -22,10 +22,14 @@ def reasons(tmp_path, event, change):
         records = (cdm.TARGET, day0 + draw.randint(0, 3)), (cdm.ULCER, day0)
         visiting(database, person, visits, *records, periods=[(day0 - 900, end)], deaths=[end] * (person < 9))
     sets = {"admission": SETS["admission"], "by_atlas": atlas_visits(WARD), "ulcer": SETS["ulcer"]}
-    document = entry_study(event, "again", "discharge")
+    document = entry_study(event, "again", origin)
     document["concepts"] = {event: sets[event], "again": {"next": event}, "target": SETS["target"]}
     doubts = cdm.compiled(database, tmp_path, document).provenance.doubts
-    return {each.reason for each in doubts if each.could_matter and each.patients > 20}
+    return [each for each in doubts if each.could_matter and each.patients > 20]
+
+
+def reasons(*given):
+    return {each.reason for each in doubted(*given)}
 
 
 def long_stays(end):
@@ -50,3 +54,8 @@ def test_loss_at_discharge_is_doubted_only_if_a_return_prevents_it(tmp_path):
         "admission",
         lambda draw, visits: draw.choice([visits[0][2], EXPORT, EXPORT]) if len(visits) == 1 else EXPORT,
     )
+
+
+def test_from_entry_short_periods_cost_only_the_readmission(tmp_path):
+    doubts = doubted(tmp_path, "admission", lambda _, visits: visits[-1][2], "entry")
+    assert {(each.reason, each.concept_set) for each in doubts} == {("short periods", "again")}

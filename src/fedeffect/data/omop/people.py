@@ -78,7 +78,8 @@ def count_short_periods(
         horizon=design.horizon,
     )
     engine.run(f"DROP TABLE {visits}")
-    yield Count("short periods", None, min(lost, returned), patients)
+    for name in [None] if design.from_discharge else design.nexts:
+        yield Count("short periods", name, min(lost, returned), patients)
 
 
 def _one_each(design: Design, order: str) -> str:
