@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fedeffect.study.memory import MemoryTable
-from tests.worlds.wards import BINARY, known, run
+from tests.worlds.wards import BINARY, known, redrawn, run
 
 ROWS, SITES, SHARE = 6000, 4, 0.08
 IN_ICU = MemoryTable.of({"icu": np.ones(1)})
@@ -78,7 +78,7 @@ def test_the_search_does_not_fit_the_noise_in_such_patients():
     assert found.standard_error < 1.15 * 2 * np.std(errors) / math.sqrt(len(errors))
 
 
-def care_homes_and_households(seed, rows=6000):
+def care_homes_and_households(seed, rows=10_000):
     """A tenth live in homes of 50, and the rest in pairs. Clusters are treated whole, and differ in risk."""
     random, places = np.random.default_rng(seed), np.arange(rows)
     in_care = places < rows // 10
@@ -92,6 +92,11 @@ def care_homes_and_households(seed, rows=6000):
 def test_a_level_whose_clusters_are_large_is_about_as_wide_as_its_subgroup():
     sites = {f"site_{at}": care_homes_and_households(at) for at in range(4)}
     study = {"covariates": ["in_care"], "modifiers": ["in_care"], "subgroups": {"care": "in_care = 1"}}
-    found = run(sites, **BINARY, **study, cluster="home").estimate
-    (level,) = (point.effect for point in found.modifiers["in_care"] if point.value == "1")
-    assert level.high - level.low > 0.75 * (found.subgroups["care"].high - found.subgroups["care"].low)
+    curves, subgroups = [], []
+    for draw in range(8):
+        found = run(sites, redrawn(draw), **BINARY, **study, cluster="home").estimate
+        curves += [
+            each.effect.high - each.effect.low for each in found.modifiers["in_care"] if each.value == "1"
+        ]
+        subgroups.append(found.subgroups["care"].high - found.subgroups["care"].low)
+    assert np.mean(curves) > 0.75 * np.mean(subgroups)
