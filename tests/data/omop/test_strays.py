@@ -1,6 +1,7 @@
 """A file that is not read is judged by its records, and not by its name or its place."""
 
 import zipfile
+from contextlib import nullcontext
 
 import pandas as pd
 import pytest
@@ -154,3 +155,13 @@ def test_mappings_that_cannot_be_read_are_not_taken_for_absent(tmp_path, databas
     file.write_bytes(file.read_bytes()[:200])
     with pytest.raises(TableError, match=file.name):
         cdm.compiled(file.parent, tmp_path)
+
+
+@pytest.mark.parametrize("is_unmapped", [False, True])
+def test_source_concepts_must_be_readable_if_records_have_no_other(tmp_path, database, clean, is_unmapped):
+    folder, rows = database.write(tmp_path / "cdm"), database.table(CONDITIONS).to_pandas()
+    rows["condition_source_concept_id"] = ["I10", *["45000001"] * (len(rows) - 1)]
+    rows.loc[1, "condition_concept_id"] *= not is_unmapped
+    save(rows, folder / f"{CONDITIONS}.parquet")
+    with pytest.raises(Unreadable, match="condition_source_concept_id") if is_unmapped else nullcontext():
+        assert cdm.compiled(folder, tmp_path, hospitals.STUDY).rows == clean.rows

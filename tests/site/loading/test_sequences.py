@@ -14,6 +14,7 @@ import pytest
 from fedeffect.data.sources.source import Source, TableError
 from fedeffect.site.loading import changes, loader
 from fedeffect.site.troubles import lasting_reason
+from fedeffect.support.disk import birth_ns
 from tests.site.loading.homes import Site
 
 NAMES = {"csv": "t.csv", "parquet": "t.parquet", "folder": "parts/a.parquet"}
@@ -48,9 +49,12 @@ class Story:
             self.accepted, self.was_counted = self.rows, False
 
     def renames(self):
-        """Twice, so that the file may get its old inode back."""
-        for _ in range(self.chance.randint(1, 2)):
-            self.write(staged := self.file.with_name(".staged"))
+        """Twice, so that the file may get its old inode back, if its birth can tell the two apart."""
+        staged, born = self.file.with_name(".staged"), birth_ns(self.file)
+        for _ in range(self.chance.randint(1, 2 if born else 1)):
+            while staged.touch() or 0 < birth_ns(staged) <= born:  # it comes a tick after the last export
+                staged.unlink()
+            self.write(staged)
             staged.replace(self.file)
         self.shows_itself()
 
@@ -138,3 +142,17 @@ def test_studies_get_the_accepted_export_or_the_true_cause(tmp_path, monkeypatch
         print(step)
         getattr(story, step)()
         story.check()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="W30: it has the stamps of a renamed file"
+)
+def test_an_export_that_died_unseen_and_was_tidied_up_is_not_studied(tmp_path, monkeypatch):
+    story = Story(tmp_path, "csv", random.Random(0), monkeypatch)
+    (lock := story.file.with_name(".lock")).touch()
+    story.file.replace(story.file.with_name(".yesterday"))
+    story.write(story.file)
+    lock.unlink()
+    story.sets_the_mode()
+    with pytest.raises(TableError):
+        story.site.loader.current()

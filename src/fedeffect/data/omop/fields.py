@@ -79,7 +79,7 @@ def typed(
 ) -> Any:
     """One batch's columns, from those by name. Ids may keep 32 bits.
 
-    An extra one that cannot be read is taken out of `stored`.
+    An extra one that cannot be read is taken out of `stored`, unless records would lose their only concept.
     """
     columns = {}
     for name, field in table.fields.items():
@@ -90,7 +90,7 @@ def typed(
         try:
             columns[name] = _values(field, cells, spelling, readings.get(clock) or spelling.reading(clock))
         except reading.UNREADABLE as error:
-            if field.is_extra:
+            if field.is_extra and not (name == "source" and _has_unmapped(columns["concept"])):
                 del stored[field.column]
             elif field.kind == "day" and field.is_optional:
                 columns[name] = pa.repeat(pa.scalar(UNREAD, _TYPES["day"]), len(cells))
@@ -98,6 +98,10 @@ def typed(
                 fault = fault_of(table, name, error)
                 raise Unreadable(f"In {where}, {fault}", reason=f"The site's column {fault}") from None
     return pa.table(columns)
+
+
+def _has_unmapped(concepts: Any) -> bool:
+    return bool(pc.equal(concepts.fill_null(0), 0).true_count)
 
 
 def fault_of(table: CdmTable, name: str, error: Exception | None = None) -> str:

@@ -34,7 +34,10 @@ class Look(NamedTuple):
         """
         return any(
             min(moved.changed_ns, holder.modified_ns) >= self.chain[0].modified_ns
-            and (moved.changed_ns != moved.modified_ns or holder.modified_ns - moved.changed_ns <= _TICK_NS)
+            and (
+                moved.changed_ns != moved.modified_ns
+                or abs(holder.modified_ns - moved.changed_ns) <= _TICK_NS
+            )
             for moved, holder in zip(self.chain, self.chain[1:], strict=False)
         )
 
