@@ -1,6 +1,7 @@
 """Tells a second export of a flat table from rows that were added to it. The limits are judgements."""
 
 from collections.abc import Iterator, Sequence
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -14,25 +15,33 @@ from fedeffect.data.sources.unusable import problem_of
 from fedeffect.exact.random import Keys, mix
 from fedeffect.study.keys import text_hashes
 
-_ROWS, _COLUMNS = 1 << 18, 16  # that are held at once
+_ROWS, _COLUMNS = 1 << 16, 16  # that are held at once
 _LEAST_SHARED = 40  # different rows
 
 _Run = Sequence[Path]
 
 
-def is_repeated(earlier: _Run, later: _Run) -> bool:
-    """Whether two sets of Parquet files have far more rows in common than two sets of patients would.
+def is_repeated(runs: Sequence[_Run]) -> bool:
+    """Whether later runs of Parquet files have far more rows of earlier ones than other patients would.
 
-    Their order does not count, nor does a column in which they share no value, such as a date of export.
+    One export may be any number of runs. The rows' order does not count, nor does a column in which the two
+    halves, or else the first run and the last, share no value, such as a date of export.
     """
-    runs = earlier, later
+    cuts = sorted({0, 1, half := len(runs) // 2, len(runs) - 2, len(runs) - 1, len(runs)})
+    groups = [[*chain(*runs[start:stop])] for start, stop in pairwise(cuts)]
+    sides = (runs[0], runs[-1]), ([*chain(*runs[:half])], [*chain(*runs[half:])])
     try:
-        names = _names([*earlier, *later])
-        stamps = _stamps(earlier[0], later[-1], names[:_COLUMNS])
-        alike = _overlapping(runs, [name for name in names[:_COLUMNS] if name not in stamps])
-        return bool(alike) and _share_rows(_counts(runs, alike))
+        names = _names([*chain(*runs)])[:_COLUMNS]
+        stamps = _stamps(runs[0][0], runs[-1][-1], names)
+        choices = {(*_overlapping(each, [name for name in names if name not in stamps]),) for each in sides}
+        return any(_have_a_cut(_counts(groups, [*alike])) for alike in choices if alike)
     except (ValueError, EOFError):  # which its reader will explain
         return False
+
+
+def _have_a_cut(counts: NDArray[np.float64]) -> bool:
+    pairs = [np.add.reduceat(counts, [0, cut]) for cut in range(1, len(counts))]
+    return any(_share_rows(pair[:, pair.any(axis=0)]) for pair in (*pairs, counts[[0, -1]], counts[-2:]))
 
 
 def _share_rows(counts: NDArray[np.float64]) -> bool:
@@ -69,7 +78,7 @@ def _overlapping(runs: Sequence[_Run], names: list[str]) -> list[str]:
         for name in names
         if all(head[name] and not _counts_up(head[name]) for head in heads)
     }
-    return [name for name, cells in found.items() if np.isin(cells[0], cells[1]).any()]
+    return [name for name, cells in found.items() if pc.is_in(*map(pa.array, cells)).true_count]
 
 
 def _counts(runs: Sequence[_Run], names: list[str]) -> NDArray[np.float64]:
@@ -100,14 +109,15 @@ def _head(run: _Run, names: list[str]) -> dict[str, list[Any]]:
 def _batches(run: _Run, names: list[str]) -> Iterator[Any]:
     for file in run:
         with pq.ParquetFile(file) as parquet:
-            yield from parquet.iter_batches(_ROWS // 4, columns=names)
+            yield from parquet.iter_batches(_ROWS, columns=names)
 
 
 def _hashes(pieces: Sequence[Any]) -> Keys:
     def hashed(cells: Any) -> Keys:
         if pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type):
             return mix(cells.cast(pa.float64(), safe=False).fill_null(np.nan).to_numpy().view(np.uint64))
-        return text_hashes(cells.cast(pa.string()).fill_null(""))
+        coded = cells.cast(pa.string()).fill_null("").dictionary_encode()
+        return text_hashes(coded.dictionary)[coded.indices.to_numpy()]
 
     return np.concatenate([*map(hashed, pieces)])
 

@@ -7,7 +7,7 @@ import re
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import islice
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -89,11 +89,7 @@ def check_runs(folder: Path, files: Sequence[Path]) -> None:
             runs.setdefault(folder.joinpath(*names[:depth]), {}).setdefault(run, []).append(file)
     several = ((inner, [*each.values()]) for inner, each in runs.items() if len(each) > 1)
     for inner, beside in islice(several, _MOST_COMPARED):
-        # One export may be any number of these runs.
-        cuts = sorted({1, len(beside) // 2, len(beside) - 1}) if len(beside) > 2 else []
-        pairs = [([*chain(*beside[:cut])], [*chain(*beside[cut:])]) for cut in cuts]
-        pairs += [(each, beside[-1]) for each in (beside[0], *beside[1:-1][-1:])]
-        if any(is_repeated(*pair) for pair in pairs):
+        if is_repeated(beside):
             raise Unreadable(
                 f"Files in {inner} repeat most of the rows of older ones, as when a table is "
                 "exported twice to one folder. Empty the folder, and export it once. If all its rows are "
