@@ -135,8 +135,9 @@ def _further_roles(question: Question) -> Iterator[tuple[Role, Iterable[str], st
 
 
 def _ending_follow_up(question: Question, plan: FollowUp) -> Iterator[str]:
-    """The columns that decide when the main outcome's follow-up ends, and so who reaches a landmark."""
+    """The columns that decide when an outcome's follow-up ends, and so who reaches a landmark."""
     yield plan.time
+    yield from (plan.times or {}).values()
     yield from plan.on_treatment.columns if plan.on_treatment else ()
     if plan.competing and plan.competing_time:  # which counts only for those who lack the outcome
         yield plan.competing_time

@@ -53,6 +53,15 @@ def test_whatever_can_end_follow_up_by_a_landmark_chooses_the_cohort(landmark, c
     assert f"{column!r} in the role 'cohort'" in denial
 
 
+def test_so_does_the_time_of_a_further_outcome():
+    follow_up = LANDMARK["follow_up"] | {"times": {"fell": "cut"}}
+    further = {"secondary_outcomes": ["fell"], "derived": {"cut": "9 * coalesce(switched, 0)"}}
+    study = parse_study(STUDY | further | {"follow_up": follow_up})
+    rules = replace(RULES, treatment=("drug", "given"), outcome=("died", "fell"), cohort=("days",))
+    assert "'switched' in the role 'cohort'" in (Policy(columns=rules).denial(study) or "")
+    assert Policy(columns=replace(rules, cohort=("days", "switched"))).denial(study) is None
+
+
 @pytest.mark.parametrize("column", ["sex", "hiv", "*"])
 def test_a_denied_column_closes_the_gate_of_an_omop_site(tmp_path, column):
     policy = Policy(columns=ColumnRules(never=(column,)), omop=OmopRules(("drug", "condition")))
