@@ -1,5 +1,6 @@
 """Tables and notes for a terminal. Text from studies and sites is never read as markup or escape codes."""
 
+import sys
 import textwrap
 from collections.abc import Iterable, Sequence
 
@@ -25,7 +26,9 @@ def console(*, stderr: bool = False) -> Console:
 
 
 def text(content: str, style: str = "") -> Text:
-    return Text(plain(content), style)
+    """A character that the terminal's encoding lacks is escaped, or it would end the whole listing."""
+    encoding = sys.stdout.encoding or "utf-8"
+    return Text(plain(content).encode(encoding, "backslashreplace").decode(encoding), style)
 
 
 def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:

@@ -96,6 +96,15 @@ def test_a_study_that_cannot_be_printed_hides_no_other_and_cannot_be_approved(ho
     assert can_approve(home, "other") and not can_approve(home, TASK.study)
 
 
+@pytest.mark.parametrize("charset", ["latin-1", "cp1252"])
+def test_nor_does_one_with_a_character_that_the_terminal_lacks(home, charset):
+    hold(home, Question(**STUDY, cohort="ward = '\u5fc3'"), title="Before \u2192 after")
+    hold(home, Question(**STUDY), study="other")
+    result = CliRunner(charset).invoke(held, ["--home", str(home)])
+    assert "Before \\u2192 after" in result.stdout and "ward = '\\u5fc3'" in result.stdout
+    assert can_approve(home, "other") and can_approve(home, TASK.study)
+
+
 def test_a_command_that_stops_short_has_shown_nothing_more(home, monkeypatch):
     hold(home, Question(**STUDY))
     monkeypatch.setattr("rich.console.Console.print", lambda *_, **__: 1 / 0)
