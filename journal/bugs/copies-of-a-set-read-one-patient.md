@@ -25,3 +25,13 @@ To key the whole row of the account alike would have been worse than the bug: th
 K5 is still open: a rare set's threshold in the cohort is drawn again for each design.
 
 **Tests:** `tests/site/omop/test_equal_sets.py`.
+
+## Near copies, dealt out over several studies
+
+**Found by** a tester of this fix, with `copies_over_dry_runs_read_one_patient.py`. Twelve dry runs, each with 30 copies that differed in `gap_days`, read 4 of 4 diagnoses: 140 and 152 sets had too few patients with HIV, and 217 and 201 without.
+
+**The cause.** The budget knew a set by its concepts alone, so it took each study's copies for the earlier ones, named again.
+
+**The fix.** It knows a set by its hash too, which covers its rules. The very same sets in new designs still get new thresholds without charge (K5).
+
+**Test:** `test_near_copies_of_a_rare_set_add_up_over_studies`.

@@ -80,6 +80,17 @@ def test_a_rare_set_cannot_be_counted_by_naming_it_in_many_designs(tmp_path):
     assert answered(database, studies, tmp_path) < 4
 
 
+@pytest.mark.parametrize("role", ["covariates", "secondary_outcomes"])
+def test_near_copies_of_a_rare_set_add_up_over_studies(tmp_path, role):
+    database = hospital(300, DRUGS[:2])
+    database.rows["condition_occurrence"] += [(1 + n, cdm.AIDS, -20 - n) for n in range(15)]
+    copies = [
+        {f"rare_{at}": {"include": [cdm.AIDS], "gap_days": 12 * k + at} for at in range(12)} for k in range(3)
+    ]
+    studies = [cdm.study(concepts=sets, **{role: [*sets]}) for sets in copies]
+    assert answered(database, studies, tmp_path) == 2
+
+
 def test_so_may_two_of_which_one_includes_the_other(tmp_path):
     database, sets = hospital(100, DRUGS[:2]), {"narrow": [cdm.AIDS], "broad": [cdm.AIDS, cdm.DIABETES]}
     database.rows["condition_occurrence"] += [

@@ -71,7 +71,7 @@ class Cohorts(Protocol):
 
     def likeness(self, question: Question, names: frozenset[str]) -> tuple[Hashable, Column] | None: ...
 
-    def close_calls(self, question: Question, counts: range) -> list[frozenset[Hashable]]: ...
+    def close_calls(self, question: Question, counts: range) -> list[tuple[int, frozenset[Hashable]]]: ...
 
     def accounted(self, question: Question) -> dict[Hashable, tuple[frozenset[Hashable], float]]: ...
 
@@ -258,8 +258,8 @@ def _counts_a_concept(new: Entry, recent: list[Entry], table: Cohorts, policy: P
             own |= its
     most = max(policy.approval.budget / (DECISION_COST * release.mu**2), 1)
     return any(
-        sum(copies for each, copies in told.items() if not each.isdisjoint(concepts)) > limit
-        for concepts in sets
+        sum(copies for (_, each), copies in told.items() if not each.isdisjoint(concepts)) > limit
+        for concepts in {each for _, each in sets}
         for told, limit in ((own, most), (pooled, _POOLED * most))
     )
 

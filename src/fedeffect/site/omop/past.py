@@ -170,9 +170,9 @@ class PastCohorts:
             cohort, ""
         )
 
-    def close_calls(self, question: Question, counts: range) -> list[_Concepts]:
-        """The concepts behind each of a study's sets that has a count among these, or a doubt as near to its
-        own threshold. A summary says of each such count whether it is enough."""
+    def close_calls(self, question: Question, counts: range) -> list[tuple[int, _Concepts]]:
+        """The hash and the concepts of each of a study's sets that has a count among these, or a doubt as
+        near to its own threshold. A summary says of each such count whether it is enough."""
         if (cohort := self._cohort_of(question)) is None:
             return []
         stated, outcomes = cohort.provenance, {*cohort.manifest.design.outcomes}
@@ -182,7 +182,8 @@ class PastCohorts:
         if not (close or others):
             return []
         meanings, told = _meanings_of(cohort), (close | others).difference(unused_sets(question))
-        return [meanings.read_by(name) if name in others else meanings.origins_of(name) for name in told]
+        behind = {name: meanings.read_by if name in others else meanings.origins_of for name in told}
+        return [(stated.set_hashes.get(name, 0), concepts_of(name)) for name, concepts_of in behind.items()]
 
     def accounted(self, question: Question) -> dict[Hashable, tuple[_Concepts, float]]:
         """For each draw of noise in a study's account, the concepts that it counts, and the cost."""
