@@ -5,7 +5,7 @@ words of a criterion ever reach its query.
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import ClassVar, Literal, Protocol
+from typing import ClassVar, Literal, Protocol, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from fedeffect.study.errors import StudyError
 from fedeffect.study.omop.domains import Domain
 from fedeffect.study.omop.sections import LONGEST_DAYS, Lookback, Window
 
+T = TypeVar("T")
 Table = Literal[Domain, "condition_era", "drug_era", "death", "observation_period"]
 
 COLUMNS = {
@@ -27,6 +28,8 @@ COLUMNS = {
 OWN = "."
 """In a `Read`, stands for the sets whose records became the episodes that a criterion is given."""
 ANY_TIME: Window = (-LONGEST_DAYS, LONGEST_DAYS)
+MOST_JOINS = 12
+"""In one query, since the time and memory to plan it grow far faster than they do."""
 _MOST_STEPS, _DEEPEST = 100, 24
 _FARTHEST_DAY = 10_000_000  # from 1970: well past any stored date, and well within what DuckDB's can hold
 
@@ -96,6 +99,11 @@ class Criterion(
         return ()
 
     @property
+    def joins(self) -> int:
+        """How many tables it would bring into one query."""
+        return int(self.is_source)
+
+    @property
     def chains(self) -> Sequence[Sequence["Criterion"]]:
         """Those inside it."""
         return ()
@@ -125,9 +133,24 @@ def checked_size(chain: Sequence[Criterion], depth: int = 0) -> int:
 
 def query_of(chain: Sequence[Criterion], scope: Scope) -> str:
     rows = ""
-    for each in chain:
-        rows = f"({each.query(rows, scope)})"
+    for batch in batches(chain, lambda each: each.joins):
+        rows = rows and scope.kept(f"FROM {rows}")
+        for each in batch:
+            rows = f"({each.query(rows, scope)})"
     return rows
+
+
+def batches(items: Iterable[T], joins: Callable[[T], int]) -> list[list[T]]:
+    """In their order, with as many in each as one query can take. One that has too many joins is the only
+    one with any in its batch."""
+    found, taken = [list[T]()], 0
+    for item in items:
+        if (own := joins(item)) and taken and taken + own > MOST_JOINS:
+            found.append([])
+            taken = 0
+        found[-1].append(item)
+        taken += own
+    return found
 
 
 def words_of(chain: Sequence[Criterion], name: Naming) -> str:

@@ -60,6 +60,10 @@ class Compare(Filter, frozen=True):
     def condition(self, scope: Scope) -> str:
         return self.of(_QUANTITIES[self.field][0].format(people="age" in self.field and scope.people()))
 
+    @property
+    def joins(self) -> int:
+        return int("age" in self.field)
+
     def of(self, number: str) -> str:
         limits = " AND ".join(f"'{float(each)!r}'::DOUBLE::FLOAT" for each in self.limits)
         return f"try_cast({number} AS FLOAT) {self.operator} {limits}"
@@ -149,6 +153,10 @@ class Listed(Filter, frozen=True):
         if field == "sex":
             field = f"(SELECT sex FROM {scope.people()} p WHERE p.person = e.person)"
         return f"{field} {'NOT ' * self.is_excluded}IN ({', '.join(f'{each:d}' for each in self.ids)})"
+
+    @property
+    def joins(self) -> int:
+        return int(self.field == "sex")
 
     def words(self, name: Naming) -> str:
         which = f"a {self.field} other than" if self.is_excluded else f"the {self.field}"

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedeffect.study.errors import StudyError
 from fedeffect.study.omop.criteria.base import (
     ANY_TIME,
+    MOST_JOINS,
     Criterion,
     Filter,
     Naming,
@@ -16,6 +17,7 @@ from fedeffect.study.omop.criteria.base import (
     Reads,
     Scope,
     added,
+    batches,
     query_of,
     reads_of,
     through_origins,
@@ -42,7 +44,17 @@ class AnyOf(Criterion, frozen=True):
             raise StudyError("A definition has no event with which to begin.")
 
     def query(self, rows: str, scope: Scope) -> str:
-        return " UNION ALL BY NAME ".join(query_of(each, scope) for each in self.parts)
+        unions = [
+            " UNION ALL BY NAME ".join(query_of(each, scope) for each in batch)
+            for batch in batches(self.parts, _joins_of)
+        ]
+        if len(unions) == 1:
+            return unions[0]
+        return " UNION ALL BY NAME ".join(f"(FROM {scope.kept(each)})" for each in unions)
+
+    @property
+    def joins(self) -> int:
+        return sum(map(_joins_of, self.parts))
 
     def words(self, name: Naming) -> str:
         return " or ".join(_enclosed(each, name) for each in self.parts)
@@ -111,6 +123,10 @@ class Related(Filter, frozen=True):
         counted = f"count(DISTINCT o.{self.distinct})" if self.distinct else "sum(o.episodes)"
         return _between(f"coalesce((SELECT {counted} {found}), 0)", self.least, self.most)
 
+    @property
+    def joins(self) -> int:
+        return 1
+
     def words(self, name: Naming) -> str:
         others = _enclosed(self.criteria, name)
         if self == Related(criteria=self.criteria, spans=COVERING):
@@ -161,8 +177,32 @@ class Group(Filter, frozen=True):
     most: Count | None = None
 
     def condition(self, scope: Scope) -> str:
-        held = " + ".join(f"coalesce({each.condition(scope)}, false)::INTEGER" for each in self.filters)
-        return _between(f"({held or 0})", self.least, self.most)
+        return _between(f"({_held(self.filters, scope)})", self.least, self.most)
+
+    def query(self, rows: str, scope: Scope) -> str:
+        if self.joins <= MOST_JOINS:
+            return super().query(rows, scope)
+        numbered = scope.kept(f"SELECT *, row_number() OVER () AS nth FROM {rows}")
+        verdicts = self._verdicts(numbered, scope)
+        return (
+            f"SELECT * EXCLUDE (nth) FROM {numbered} WHERE nth IN (SELECT nth FROM {verdicts} WHERE held = 1)"
+        )
+
+    def _verdicts(self, numbered: str, scope: Scope) -> str:
+        """A table of whether it `held` for the `nth` episode, which is worked out a few filters at a time."""
+        large = [each for each in self.filters if isinstance(each, Group) and each.joins > MOST_JOINS]
+        tables = [each._verdicts(numbered, scope) for each in large]
+        small = (each for each in self.filters if each.joins <= MOST_JOINS)
+        for batch in batches(small, lambda each: each.joins):
+            tables.append(scope.kept(f"SELECT nth, {_held(batch, scope)} AS held FROM {numbered} e"))
+        return scope.kept(
+            f"""SELECT nth, ({_between("sum(held)", self.least, self.most)})::INTEGER AS held
+            FROM ({" UNION ALL ".join(f"FROM {each}" for each in tables)}) GROUP BY nth"""
+        )
+
+    @property
+    def joins(self) -> int:
+        return sum(each.joins for each in self.filters)
 
     def words(self, name: Naming) -> str:
         count = "all" if self.least == len(self.filters) else _how_many(self.least, self.most)
@@ -197,6 +237,10 @@ class Exit(Criterion, frozen=True):
         return f"""FROM (SELECT e.* REPLACE (least({", ".join(ends)}) AS last_day) FROM {rows} e)
             WHERE last_day NOTNULL"""
 
+    @property
+    def joins(self) -> int:
+        return len(self.chains)
+
     def words(self, name: Naming) -> str:
         ends = [f"with {_enclosed(self.eras, name)}"] if self.eras else []
         ends += [f"at {_enclosed(self.events, name)}"] if self.events else []
@@ -214,6 +258,15 @@ class Exit(Criterion, frozen=True):
 AnyFilter = Compare | Value | Primary | Listed | Related | Group
 Step = AnyFilter | Of | Deaths | Records | AnyOf | Observed | Limit | Merge | Stockpile | Ends | Exit | Clip
 Chain = tuple[Step, ...]
+
+
+def _joins_of(chain: Chain) -> int:
+    return sum(each.joins for each in chain)
+
+
+def _held(filters: Iterable[AnyFilter], scope: Scope) -> str:
+    """How many of them hold."""
+    return " + ".join(f"coalesce({each.condition(scope)}, false)::INTEGER" for each in filters) or "0"
 
 
 def _between(number: str, least: int, most: int | None) -> str:
