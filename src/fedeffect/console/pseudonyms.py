@@ -78,7 +78,8 @@ _IN_A_LABEL, _IN_ANY_WORD = 3, 5
 """The letters from which a name is sought inside a word of the analyst's labels, and inside any other of
 theirs. By judgement, shorter ones turn up by chance, as "east" does in "breast_cancer"."""
 _WORD = re.compile(r"\w+")
-_QUOTATION = re.compile(r"(?<!\w)'.*?'(?!\w)")
+_QUOTATION = re.compile(r"(?<!\w)'.*?(?:(')(?!\w)|$)", re.MULTILINE)
+"""One that is never closed matches too, without the group, or each later mark would search its line again."""
 _ALIASES = re.compile(r"(Site|other site) \d+(, (Site|other site) \d+)+")
 
 
@@ -225,9 +226,11 @@ class Pseudonyms:
         as "it" for IT. That is not so within quotation marks, which hold the analyst's words, or in "country
         = it".
         """
-        text = _QUOTATION.sub(lambda quoted: self._words(quoted[0], are_theirs=True), text)
+        text = _QUOTATION.sub(
+            lambda each: self._words(each[0], are_theirs=True) if each[1] else each[0], text
+        )
         text = self._words(text, are_theirs=not is_sentence)
-        quotations = [match.span() for match in _QUOTATION.finditer(text)]
+        quotations = [match.span() for match in _QUOTATION.finditer(text) if match[1]]
         for start, stop, name in reversed(list(self._spellings.find(text))):
             is_theirs = text.endswith("= ", 0, start) or any(low < start < high for low, high in quotations)
             if not is_sentence or is_theirs or is_distinctive(name) or text[start:stop] == name:

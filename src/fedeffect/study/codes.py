@@ -14,7 +14,7 @@ import numpy as np
 from fedeffect.study.table import to_precision
 
 _SPELT = re.compile(r"-?(0|[1-9]\d*)(\.\d*[1-9]|\.0)?")  # pandas ends a whole number with .0
-_ZEROS = re.compile(r"(-?)0*(\d+)(?:(\.\d*[1-9])0*|\.0*)?")
+_ZEROS = re.compile(r"(-?)(?:0(?=\d))*+(\d++)(?:(\.\d*[1-9])0*+|\.0*+)?")
 _IN_DIGITS = 1e-9, 1e22  # the sizes of number that are spelt with no exponent; a judgement
 
 

@@ -14,12 +14,11 @@ from fedeffect.study.formulas import (
     nodes,
     parts,
 )
-from fedeffect.study.grammar import parse_formula
+from fedeffect.study.grammar import MAX_STEPS, parse_formula
 from fedeffect.study.model import IDENTIFIER, StudyError
 
 # These limits are judgements: far above ordinary use, and low enough to bound a site's work for each row.
 MAX_DERIVED = 100
-MAX_STEPS = 2000  # in one column, with those that it reads written out
 MAX_CHAIN = 8  # derived columns, each of which reads the next
 MAX_FULL_CHAIN = 32  # the same, with the formulas that are written in place
 MAX_WRITTEN_TESTS, MAX_WRITTEN_DEPTH = 20_000, 64  # of a condition, with those that it names written out

@@ -30,6 +30,7 @@ MAX_CONDITION_LENGTH = 20_000
 MAX_CONDITION_DEPTH = 32
 MAX_CONDITION_TESTS = 500
 MAX_FORMULA_DEPTH = 64
+MAX_STEPS = 2000  # in one derived column, with those that it reads written out
 MAX_BRACKET_DEPTH = 200  # room for two pairs at each level and each operation
 
 _GRAMMAR = r"""
@@ -94,7 +95,7 @@ def _test(subject: Formula, operator: str, constants: tuple[Constant, ...] = ())
         return Test(subject.name, operator, constants)
     if isinstance(subject, Constant):
         raise StudyError(f"A condition tests a column, and {spelt(subject)} is not one.")
-    _check_size(subject)
+    _check_size(subject, MAX_STEPS)  # each BETWEEN around it doubles it
     return Computed(spelt(subject), operator, constants, formula=subject)
 
 
@@ -277,8 +278,8 @@ def _explain(text: str, error: UnexpectedInput) -> str:
     )
 
 
-def _check_size(formula: Formula) -> None:
-    pending, tests = [(formula, 0, 0)], 0
+def _check_size(formula: Formula, most_steps: float = math.inf) -> None:
+    pending, tests, steps = [(formula, 0, 0)], 0, 0
     while pending:
         node, depth, operations = pending.pop()
         if depth > MAX_CONDITION_DEPTH:
@@ -287,5 +288,7 @@ def _check_size(formula: Formula) -> None:
             raise StudyError(f"A formula may chain at most {MAX_FORMULA_DEPTH} operations.")
         if (tests := tests + isinstance(node, Test)) > MAX_CONDITION_TESTS:
             raise StudyError(f"A condition may hold at most {MAX_CONDITION_TESTS} comparisons.")
+        if (steps := steps + 1) > most_steps:
+            raise StudyError(f"A formula in a condition is too long. It may have {MAX_STEPS:,} steps.")
         depth += is_nesting(node)
         pending += [(part, depth, operations + isinstance(node, Operation)) for part in parts(node)]

@@ -83,14 +83,15 @@ def parse_member(document: object) -> Study:
             "`arms`, [outcomes] and [variants] make a series. Submit it with `client.series`, or to "
             "/v1/series."
         )
-    study = lowered(folded(convert(with_implied_keys(document), Study, StudyError)))
+    study = folded(convert(with_implied_keys(document), Study, StudyError))
+    _check_formulas(study)
+    if study.is_omop:
+        _check_formulas(study := lowered(study))
     _check_sizes(study)
     _check_follow_up(study)
     _check_bounds(study)
     _check_trim(study)
     _check_design(study)
-    check_derived(study.derived or {}, formulas(study))
-    check_conditions(study)
     study = without_unused(study)
     if study.is_omop:
         check_design_columns(study)
@@ -100,6 +101,12 @@ def parse_member(document: object) -> Study:
     if study.coverage:
         _check_coverage(study.coverage)
     return study
+
+
+def _check_formulas(study: Study) -> None:
+    """Comes before any step that follows derived columns, whose paths can double with each."""
+    check_derived(study.derived or {}, formulas(study))
+    check_conditions(study)
 
 
 def _names(names: tuple[str, ...]) -> tuple[str, ...]:

@@ -7,7 +7,7 @@ from collections.abc import Collection, Sequence
 _CODE = re.compile(r"[a-z]?\d\d[\w.]*")
 _ALIKE = 0.55  # the share of letters in common, as 'mdcr' has with 'medicare'; a judgement
 _PIECE = re.compile(r"\d+|[^\W\d_]+|.")
-_BOUND = re.compile(r"\d+ ?(?:-|to) ?\d+|(?<=[<>=]) ?\d+|\d+\+(?!\d)")
+_BOUND = re.compile(r"(?<!\d)\d++ ?(?:-|to) ?\d+|(?<=[<>=]) ?\d+|(?<!\d)\d++\+(?!\d)")
 """Of a band, such as '1-4', '<5' or '3+'. One with other bounds may overlap it, so is no sibling."""
 _SERIES = re.compile(r"(\d)|(i{1,3}|iv|vi{0,3})|([a-e]|ab|o)|([-+])|([<>])")
 """Each group is a series of marks that tell one value from the next: grades, stages, types and signs."""

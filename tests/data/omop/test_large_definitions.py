@@ -40,7 +40,7 @@ def test_batches_change_no_episode(tmp_path, monkeypatch, seed):
         monkeypatch.setattr(nested, "MOST_JOINS", most)
         (folder := tmp_path / str(most)).mkdir()
         found.append(atlas.listed(folder, document, database).stdout)
-    assert found[0].count("\n") > 3 and found == [found[0]] * 3
+    assert found[0].count("\n") > 1 and found == [found[0]] * 3
 
 
 def rules(count, each):

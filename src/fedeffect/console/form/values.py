@@ -101,7 +101,7 @@ def _as_value(text: str, kind: inspect.Type) -> Any:
             parts = re.split(r"[,\s]" if isinstance(item, inspect.IntType) else ",", text)
             return [_as_value(part, item) for part in parts if part.strip()]
         case inspect.TupleType(item_types=items):
-            as_in_a_file = re.fullmatch(r"\[(.*),(.*)\]", text.strip())  # which a study's errors advise
+            as_in_a_file = re.fullmatch(r"\[(.*),([^,\n]*)\]", text.strip())  # which a study's errors advise
             ends = as_in_a_file.groups() if as_in_a_file else text.split(" to ")
             if len(ends) != len(items):
                 raise ValueError("Write the two ends with the word “to” between them.")

@@ -16,7 +16,16 @@ from fedeffect.exact.message import sha256
 from fedeffect.study.errors import StudyError
 from fedeffect.study.omop.criteria.base import ANY_TIME, Table
 from fedeffect.study.omop.criteria.filters import Compare, Listed, Operator, Quantity
-from fedeffect.study.omop.criteria.nested import AnyFilter, AnyOf, Chain, Exit, Group, Related, Span
+from fedeffect.study.omop.criteria.nested import (
+    MOST_FILTERS,
+    AnyFilter,
+    AnyOf,
+    Chain,
+    Exit,
+    Group,
+    Related,
+    Span,
+)
 from fedeffect.study.omop.criteria.sources import Records
 from fedeffect.study.omop.criteria.steps import Clip, Ends, Limit, Merge, Observed
 from fedeffect.study.omop.sections import EPOCH, LONGEST_DAYS
@@ -303,6 +312,7 @@ class _Translator:
         self._sets = {each.id: each for each in sets}
         if len(self._sets) < len(sets):
             raise StudyError("Two of its concept sets have one id.")
+        self._keys: dict[int, str] = {}
         self.used: dict[str, Codeset] = {}
 
     def cohort(self, definition: _Definition) -> Iterator[Any]:
@@ -423,16 +433,20 @@ class _Translator:
         """Its key ends in a hash of its ids, so that definitions can share it and never clash."""
         if not isinstance(number, int) or number not in self._sets:
             raise StudyError(f"It uses the concept set {str(number)[:20]}, but does not define it.")
+        if number in self._keys:
+            return self._keys[number]
         given = self._sets[number]
         mapped = Concepts(**given.expression.lists(only_mapped=True))
         codeset = Codeset(**given.expression.lists(), mapped=mapped)
         title = "_".join(re.findall("[a-z0-9]+", anyascii(given.name).lower()))[:48].rstrip("_")
         key = f"{title or 'set'}_{sha256(msgspec.json.encode(codeset))[:6]}"
-        self.used[key] = codeset
+        self.used[key], self._keys[number] = codeset, key
         return key
 
 
 def _all_of(filters: Sequence[AnyFilter]) -> AnyFilter:
+    if len(filters) > MOST_FILTERS:
+        raise StudyError(f"It has over {MOST_FILTERS} inclusion rules, or criteria in one group.")
     filters = [functools.reduce(_narrowed, filters, each) for each in filters]
     return filters[0] if len(filters) == 1 else Group(filters=tuple(filters), least=len(filters))
 

@@ -18,6 +18,7 @@ from fedeffect.support.caching import cached_property
 # These limits are judgements: above ordinary use, and low enough to bound a site's work.
 MAX_CRITERIA = 5000
 _MOST_READS = 2000  # of one set
+_MOST_INHERITED = 250_000  # of all sets, from those that they name
 _DEEPEST = 12  # sets that rest on one another
 
 _TOO_DEEP = f"Concept sets may rest on one another at most {_DEEPEST} deep."
@@ -66,6 +67,7 @@ class Definitions:
         self.codesets = _codesets(sets)
         self._reads: dict[str, tuple[Read, ...]] = {}
         self._depths: dict[str, int] = {}
+        self._inherited = 0
 
     def reads(self, name: str, readers: tuple[str, ...] = ()) -> tuple[Read, ...]:
         """Itself first. Raises `StudyError` if it cannot be worked out."""
@@ -91,6 +93,7 @@ class Definitions:
                 self.sets[name].criteria(_RECORDS),
                 lambda other: itself if other == _RECORDS else self.reads(other, (*readers, name)),
             )
+        self._inherited += sum(len(self._reads.get(each, ())) for each in self.sets[name].operands)
         self._depths[name] = 1 + max(
             (self._depths.get(each, 0) for each in self.sets[name].operands), default=0
         )
@@ -164,6 +167,8 @@ class Definitions:
             if each.cohort:
                 self._check_cohort(name, each.cohort)
             self.reads(name)
+            if self._inherited > _MOST_INHERITED:
+                raise StudyError(f"The concept sets read one another in over {_MOST_INHERITED:,} ways.")
             if each.cause and not (self.sets[each.cause].is_plain and self.sets[each.cause].included):
                 raise StudyError(f"In {name!r}, `cause` must name a set that only lists concepts.")
             if (each.value or each.position) and (each.cohort or not self.keeps_fields(each.of or name)):

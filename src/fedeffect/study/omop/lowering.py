@@ -169,6 +169,12 @@ def _with_risk_of_death(study: Study) -> Study:
 
 
 def _check_next(study: Study) -> None:
+    others = {
+        *(lookback.concepts for lookback in (study.lookbacks or {}).values()),
+        *(measure.concepts for measure in (study.measures or {}).values()),
+        *(operand for other in (study.concepts or {}).values() for operand in as_set(other).operands),
+        *((study.entry and study.entry.censor_at) or ()),
+    }
     for name, each in (study.concepts or {}).items():
         if not (isinstance(each, ConceptSet) and each.next):
             continue
@@ -178,12 +184,6 @@ def _check_next(study: Study) -> None:
             raise StudyError(
                 f"In the concept set {name!r}, `next` must name the `event` of an [entry] section."
             )
-        others = (
-            *(lookback.concepts for lookback in (study.lookbacks or {}).values()),
-            *(measure.concepts for measure in (study.measures or {}).values()),
-            *(operand for other in (study.concepts or {}).values() for operand in as_set(other).operands),
-            *(study.entry.censor_at or ()),
-        )
         if name in others or name == study.entry.treatment:
             raise StudyError(
                 f"The concept set {name!r} has `next`, so it can only be an outcome with a time."

@@ -160,7 +160,10 @@ def words_of(chain: Sequence[Criterion], name: Naming) -> str:
 def reads_of(chain: Sequence[Criterion], named: Reads) -> tuple[Read, ...]:
     found: dict[Read, None] = {}
     for read in (read for each in chain for read in each.reads(named)):
-        found |= dict.fromkeys(through_origins(read, found) if read.concepts == OWN else [read])
+        if read.concepts == OWN:
+            found |= dict.fromkeys(through_origins(read, found))
+        else:
+            found[read] = None
     return tuple(found)
 
 

@@ -28,6 +28,8 @@ from fedeffect.study.omop.criteria.sources import Deaths, Of, Records
 from fedeffect.study.omop.criteria.steps import Clip, Ends, Limit, Merge, Observed, Stockpile
 from fedeffect.study.omop.sections import LONGEST_DAYS, Window
 
+MOST_FILTERS = 99  # in one group
+
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Edge = Literal["start", "end"]
 _DAYS: dict[Edge, str] = {"start": "day", "end": "last_day"}
@@ -148,10 +150,11 @@ class Related(Filter, frozen=True):
             yield Read(fields=frozenset(["visit"]))
         if any(span.anchor == "end" for span in self.spans):
             yield Read(take="days")
+        days, is_covering = self._days, self.spans == COVERING
         for read in found:
-            is_setting = self.spans == COVERING and read.concepts == found[0].concepts
+            is_setting = is_covering and read.concepts == found[0].concepts
             role = read.role if read.role in ("setting", "exit") else "setting" if is_setting else "neighbour"
-            yield replace(read, role=role, days=added(self._days, read.days))
+            yield replace(read, role=role, days=added(days, read.days))
 
     @property
     def _days(self) -> Window:
@@ -172,7 +175,7 @@ class Related(Filter, frozen=True):
 class Group(Filter, frozen=True):
     """From `least` to `most` of these hold."""
 
-    filters: "Annotated[tuple[AnyFilter, ...], Meta(max_length=99)]"
+    filters: "Annotated[tuple[AnyFilter, ...], Meta(max_length=MOST_FILTERS)]"
     least: Count
     most: Count | None = None
 
