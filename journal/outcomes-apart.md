@@ -31,6 +31,20 @@ A patient is in one model of treatment, and her time is split between the two of
 
 Patients whose main outcome came between day 0 and the landmark are in neither model of treatment. No covariate marks them. The main outcome treats them as any further outcome treats its prior cases: each site fits the chance of that in each arm, and corrects the propensity by Bayes's rule.
 
+## A further outcome's own prior cases
+
+The same fault has a mirror. If half had a *secondary* outcome before, and other codes swayed their treatment, the score suits neither half, and that outcome was 0.048 for 0. A shared model for each of 130 outcomes would cost too many bytes, and too much privacy.
+So where over a tenth had it before, a site refits the score's flags on the rest, as far as they misfit beyond chance. That takes no round. Matching, strata and grace periods do without it.
+
+| Mean of 4 draws, with the standard error | Without | With |
+|---|---|---|
+| 2 hospitals of 12,000 | 0.048; 0.009 | 0.009; 0.009 |
+| 6 of 2,000 | 0.051; 0.013 | 0.029; 0.013 |
+| A quarter had it before | -0.002; 0.007 | The same |
+| Half had, and were prescribed for alike | -0.005; 0.009 | The same |
+
+A prior in proportion to each flag's squared coefficient gave 0.041 in the first row. The lasso had shrunk most of them to a tenth of their size, so the prior held them there.
+
 ## Wrong guesses
 
 - The first build read the days at risk as a column. Every test in one process passed. On real nodes the site's guard refused a column that the question does not name, the tally was lost three times, and the study **published with no history at all**: 0.144 for 0. The tests' world now puts that guard in front of its tables.

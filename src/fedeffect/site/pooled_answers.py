@@ -56,6 +56,7 @@ from fedeffect.messages.score.census import is_well_predicted
 from fedeffect.messages.score.effect_traits import Trait, is_misread_if_odd
 from fedeffect.messages.score.odds import odds_parts
 from fedeffect.scoring.further.fitting import fitting_sums
+from fedeffect.scoring.further.own_history import history_weighting
 from fedeffect.scoring.further.predictors import SharedPredictors
 from fedeffect.scoring.further.recording import Recording, linear_basis
 from fedeffect.scoring.totals import level_loss, lost_counts
@@ -317,6 +318,11 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
     for place, in_arm in recording.unrecorded.items():
         about = "unrecorded arm", census.about, other_outcomes(question)[place].text
         arrays["lacks"][len(question.subgroups) + place] |= is_enough(in_arm, limits, *about)
+    if asked.sparse and cohort.source and not weighting:
+        estimand = question.resolved_estimand
+        models = _then(
+            models, history_weighting(cohort, models, recording, cohort.source, asked.sparse, estimand)
+        )
     vectors = score_vectors(
         plans,
         asked.encoding,
@@ -354,13 +360,13 @@ def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
 
 def _reweighted(request: Message, cohort: SiteRows, models: SiteFit, weighting: Weighting | None) -> SiteFit:
     """With the site's own corrections to the chances of loss, and then the design's weights."""
-
-    def then(models: SiteFit, weighting: Weighting | None) -> SiteFit:
-        return Reweighted(models, weighting) if weighting else models
-
-    models = then(models, level_loss.main_weighting(cohort, models))
+    models = _then(models, level_loss.main_weighting(cohort, models))
     basis = linear_basis(SharedModels.of(request).problem)
-    return then(then(models, lost_counts.main_weighting(cohort, models, basis)), weighting)
+    return _then(_then(models, lost_counts.main_weighting(cohort, models, basis)), weighting)
+
+
+def _then(models: SiteFit, weighting: Weighting | None) -> SiteFit:
+    return Reweighted(models, weighting) if weighting else models
 
 
 def _subgroup_models(request: Message, design: Score, weighting: Weighting | None) -> SubgroupModels | None:

@@ -32,6 +32,11 @@ def test_those_with_a_prior_outcome_confound_neither_it_nor_the_others(tmp_path)
     assert abs(found.secondary_outcomes["stroke"].effect.estimate) < 0.02
 
 
+def test_nor_do_those_with_a_prior_secondary_outcome_confound_that(tmp_path):
+    found = estimate_of(study("stroke", "bleed"), hospitals(prescribed_otherwise, 12_000), tmp_path)
+    assert abs(found.secondary_outcomes["bleed"].effect.estimate) < 0.03
+
+
 def bleeding_early(made):
     """By lot. The new drug makes the old and the ill bleed early, and they then have more strokes."""
     treated, frailty = made.chance(0.5), made.score(210) / 2 + (made.age - 65) / 20

@@ -52,7 +52,7 @@ def with_own_steps(
 
     def moved() -> Shorts:
         histories, steps, mean = _steps(scored, model, source, problem, missed, was_counted)
-        moves, scores = _row_sums(source.flags(histories), steps), scored.scores.copy()
+        moves, scores = row_sums_of(source.flags(histories), steps), scored.scores.copy()
         moves = (moves - mean) * (~source.prior(0, len(moves)) if model.of_prior else 1.0)
         codes = scores[TREATMENT] + moves * CODE_UNIT / model.scales[TREATMENT]
         scores[TREATMENT] = np.rint(codes).clip(-CODE_LIMIT, CODE_LIMIT)
@@ -80,7 +80,7 @@ def _steps(
 
     design = source.flags(histories).of_rows(0, page.rows)
     residuals, weights = _errors(lines, score)
-    gradient, curvature = _column_sums(design, np.array([residuals, weights]))
+    gradient, curvature = column_sums_of(design, np.array([residuals, weights]))
     curvature *= 1 - curvature / total(weights)
     # At this site's size, such a penalty lets chance bring in as large a share of the flags as it did there.
     penalty = model.penalty * math.sqrt(total(weights) / max(model.information, 1.0))
@@ -98,12 +98,12 @@ def _steps(
     scaling = (variances > 0) / (curvature + precisions)
     enough = _SETTLED * float(linalg.dot(gradient, scaling * gradient))
     for _ in range(_NEWTON_STEPS):
-        steps += _solve(design, weights, precisions, gradient, scaling, enough)
-        moves = _row_sums(design, steps)
+        steps += newton_step(design, weights, precisions, gradient, scaling, enough)
+        moves = row_sums_of(design, steps)
         if total(np.square(moves - total(moves) / len(moves))) < _STRAIGHT * _STRAIGHT * len(moves):
             break
         residuals, weights = _errors(lines, score + moves)
-        gradient = _column_sums(design, residuals) - precisions * steps
+        gradient = column_sums_of(design, residuals) - precisions * steps
     return histories, steps, float(total(moves)) / len(moves)
 
 
@@ -145,15 +145,15 @@ def _errors(lines: OwnLines, score: Floats) -> tuple[Floats, Floats]:
     return worth * (lines.regression.labels - chances), worth * chances * (1 - chances) + _TINY
 
 
-def _row_sums(design: StoredFlags, coefficients: Floats) -> Floats:
+def row_sums_of(design: StoredFlags, coefficients: Floats) -> Floats:
     return design.row_sums(np.rint(coefficients * _ONE).astype(np.int64)) / _ONE
 
 
-def _column_sums(design: StoredFlags, values: Floats) -> Floats:
+def column_sums_of(design: StoredFlags, values: Floats) -> Floats:
     return design.column_sums(np.rint(values * _ONE)) / _ONE
 
 
-def _solve(
+def newton_step(
     design: StoredFlags, weights: Floats, precisions: Floats, gradient: Floats, scaling: Floats, enough: float
 ) -> Floats:
     """A Newton step by conjugate gradients, with the intercept free. A flag with no `scaling` stays still."""
@@ -162,9 +162,9 @@ def _solve(
     for _ in range(_CONJUGATE_STEPS):
         if size <= enough:
             break
-        moves = _row_sums(design, direction)
+        moves = row_sums_of(design, direction)
         moves -= linalg.dot(weights, moves) / total(weights)
-        curved = _column_sums(design, weights * moves) + precisions * direction
+        curved = column_sums_of(design, weights * moves) + precisions * direction
         length = size / max(float(linalg.dot(direction, curved)), _TINY)
         step, gradient = step + length * direction, gradient - length * curved
         before, size = size, linalg.dot(gradient, scaling * gradient)
