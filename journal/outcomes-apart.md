@@ -53,4 +53,4 @@ A prior in proportion to each flag's squared coefficient gave 0.041 in the first
 ## What is left
 
 - The dense models are still shared. They find products with the flag where the two groups differ, as the test shows for age, but the main estimate is not the same to the bit with and without further outcomes.
-- A further outcome's allowance for overlap takes in barred patients who are not at risk of it. That is too wide, and never too narrow.
+- Small hospitals keep over half of the bias from a further outcome's own prior cases.

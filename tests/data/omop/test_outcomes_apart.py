@@ -97,3 +97,8 @@ def test_a_secondary_outcome_allows_for_its_own_lack_of_overlap(tmp_path):
     found = estimate_of(study("bleed", "stroke"), hospitals(barred_by_a_bleed, 4000), tmp_path)
     assert found.secondary_outcomes["stroke"].effect.high > 0.06 and width(found.effect) < 0.04
     assert any("Overlap fails" in each for each in found.warnings)
+
+
+def test_and_for_no_lack_among_patients_who_are_not_at_risk_of_it(tmp_path):
+    found = estimate_of(study("stroke", "bleed"), hospitals(barred_by_a_bleed, 4000), tmp_path)
+    assert width(found.effect) > 0.2 and width(found.secondary_outcomes["bleed"].effect) < 0.05

@@ -393,7 +393,7 @@ class Reading:
         whom = measure.population_plan
         off_support = self.off_support if whom.subgroup is None else self._off_support_in(measure)
         if measure.outcome:
-            off_support = off_support + self.excluded_off_support
+            off_support = np.minimum(off_support + self.excluded_off_support, self._most_unlikely(measure))
         needed = {
             "ate": off_support[0] + off_support[1],
             "att": off_support[0],
@@ -404,6 +404,18 @@ class Reading:
         planned = math.fsum(self.totals.plan.populations[0].rows)
         share = (needed[whom.estimand] + unrecorded) / (stands_for * (self.rows[0] + self.rows[1]) / planned)
         return min(float(share), 1.0) * furthest_mean(measure)
+
+    def _most_unlikely(self, further: Measure) -> Floats | float:
+        """For each arm, the most rows that a further outcome could lack there, were it recorded for all.
+
+        Those whom an arm bars may be the very patients who had that outcome before.
+        """
+        inside = self.totals.part(f"tails {further.name}")
+        if inside is None:
+            return np.inf
+        return (inside.values + _MANY_NOISES * np.sqrt(inside.variances)).clip(
+            0.0
+        ) / further.outcome_plan.recorded
 
     def _off_support_in(self, subgroup: Measure) -> Floats:
         inside = self.totals.part(f"tails {subgroup.name}")

@@ -8,16 +8,18 @@ import numpy as np
 from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.rows import Alike, Block, Cohort, FollowUp, OtherOutcome
 from fedeffect.exact.maths import Floats
+from fedeffect.exact.row_sums import masked_sums
 from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.messages.score.plan import Measure, ScorePlan
 from fedeffect.scoring.further.hazard_sums import HazardSums
 from fedeffect.scoring.further.levels import HazardModel, MeanModel
 from fedeffect.scoring.further.recording import Recorded, Recording
 from fedeffect.scoring.totals.censoring import Censoring, log_hazards, with_own_index
-from fedeffect.scoring.totals.checks import unrecorded_sums
+from fedeffect.scoring.totals.checks import in_tails, unrecorded_sums
 from fedeffect.scoring.totals.imputation import Imputation
 from fedeffect.scoring.totals.measures import (
     Modelled,
+    counted,
     crude_sum,
     evidence_sums,
     imbalance_sums,
@@ -116,6 +118,10 @@ class _Rows:
     def competing(self) -> Floats:
         return self.fitted.means.get("competing", np.zeros((2, len(self.block.first))))
 
+    def unlikely(self, plan: ScorePlan) -> Mask:
+        """(arms, rows): whether each is in the widest tail of the propensity that can be barred."""
+        return np.asarray(in_tails(plan, self.fitted.described)[-2])
+
     def indices(self, end: Alike) -> Floats:
         """What that end's model of censoring reads."""
         return with_own_index(self._log_hazards, self.recorded.leaving[end]) if end else self._log_hazards
@@ -183,6 +189,8 @@ class _Outcome:
             sums["events"] = crude_sum(measure.plan, rows, known & (self._values != 0))
         if measure.outcome_plan.has_blanks:
             sums["unrecorded"] = unrecorded_sums(measure, population, known, self.chances)
+        if measure.plan.has_excluded:
+            sums["tails"] = masked_sums(self._rows.unlikely(measure.plan), counted(measure.plan, population))
         if measure.borrows_course:
             sums |= tilt_sums(measure, rows.only(known), scored)
         return sums
