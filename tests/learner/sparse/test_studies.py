@@ -67,10 +67,16 @@ def test_confounding_by_codes_that_nobody_named_is_removed(tmp_path, censoring):
     assert estimate.estimands.hazard_ratio.low < 1 < estimate.estimands.hazard_ratio.high < 1.25
     assert check_of(estimate, "negative_controls").verdict == "pass"
     history = estimate.history
-    assert history.flags == pytest.approx(len(CODES), abs=2)
     assert 0.05 < history.before.usual < 0.07 and history.after.usual < 0.012
     assert check_of(estimate, "history_balance").verdict == "pass"
     assert not any("adjusted only" in each for each in estimate.warnings)
+
+
+def test_the_flags_that_are_checked_are_those_that_patients_have(tmp_path):
+    """The noise adds one on average, and over two in a sixth of its draws."""
+    tables = {f"site{at}": cdm.compiled(hospital(at, 2500)[0], tmp_path, STUDY) for at in range(2)}
+    runs = (run_study(parse_study(STUDY).question(), tables, **redrawn(draw)) for draw in range(7))
+    assert np.median([each.estimate.history.flags for each in runs]) == pytest.approx(len(CODES), abs=2)
 
 
 def test_censoring_by_codes_that_have_no_part_in_treatment_is_allowed_for(tmp_path):
