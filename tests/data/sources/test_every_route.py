@@ -20,13 +20,14 @@ from fedeffect.data.omop import fields
 from fedeffect.data.omop.cdm import TABLES
 from fedeffect.data.sources import databases, drivers
 from fedeffect.data.sources.files import files
-from fedeffect.data.sources.source import Source, TableError, Unreadable
+from fedeffect.data.sources.source import Room, Source, TableError, Unreadable
 from fedeffect.site.tables.snapshots import Snapshots
 from tests.data.omop import hospitals
 from tests.data.omop import records as cdm
 from tests.data.omop.test_postgres import loaded
 from tests.data.sources import test_postgres
 from tests.data.sources.test_postgres import execute, is_sleeping, server
+from tests.site.loading.homes import Site
 
 __all__ = ["server"]
 
@@ -287,6 +288,33 @@ def test_a_duckdb_file_may_have_its_schema_s_name(tmp_path):
             )
     source = Source(path=str(path), schema="cdm")
     assert cdm.compiled(source, tmp_path).version == cdm.compiled(database, tmp_path).version
+
+
+def test_a_duckdb_query_spills_what_its_memory_cannot_hold(tmp_path):
+    query = "SELECT count(*) AS n FROM (SELECT hash(range) FROM range(12000000) GROUP BY ALL)"
+    site = Site(tmp_path / "home", replace(in_duckdb(tmp_path / "t.duckdb"), query=query))
+    site.policy = replace(site.policy, resources=replace(site.policy.resources, memory_mb=256))
+    site.home.configure(replace(site.home.source(), query=query + " -- again"), site.policy)
+    site.refresh()
+    assert site.loader.current().read("n", 0, 1) == [12_000_000]
+
+
+def test_a_wide_duckdb_table_has_the_policy_s_memory(tmp_path):
+    columns = ", ".join(f"random() AS lab_{at}" for at in range(1100))
+    source = in_duckdb(tmp_path / "t.duckdb", f"CREATE TABLE t AS SELECT {columns} FROM range(33000)")
+    total = " + ".join(
+        f"({' + '.join(f'lab_{at}' for at in range(start, start + 100))})" for start in range(0, 1100, 100)
+    )
+    assert (
+        Site(tmp_path / "home", replace(source, query=f"SELECT {total} AS lab FROM t")).loader.current().rows
+        == 33000
+    )
+
+
+def test_a_duckdb_query_with_too_little_room_names_the_settings(tmp_path):
+    source = replace(in_duckdb(tmp_path / "t.duckdb"), query="SELECT list(range) AS n FROM range(9000000)")
+    with pytest.raises(TableError, match="Raise `memory_mb`"):
+        Snapshots(tmp_path / "few").load(source, 1, room=Room(20))
 
 
 def test_a_duckdb_file_s_log_is_found_behind_a_link(tmp_path):

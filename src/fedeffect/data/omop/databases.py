@@ -33,7 +33,7 @@ class _Column(NamedTuple):
 
 class _Listed(NamedTuple):
     table: str
-    where: str  # as it is sent
+    where: str
     name: str
     column: _Column
 
@@ -80,7 +80,8 @@ class TableReader:
 
     @property
     def query(self) -> str:
-        return f"SELECT {', '.join(each.name for each in self.columns.values()) or 1} FROM {self.where}"
+        table = _sent(self.database.connection, self.where)
+        return f"SELECT {', '.join(each.name for each in self.columns.values()) or 1} FROM {table}"
 
     def batches(self) -> Iterator[dict[str, Any]]:
         self._unread = batches = self._batches()
@@ -138,12 +139,10 @@ def _listed(database: Database, schema: str, tables: list[str]) -> list[_Listed]
     if database.engine == "postgres":
         return _in_postgres(connection, schema)
     prefix = f"{schema}." if schema else ""
-    if connection.source.path:  # the file's name may be a schema's too
-        prefix = f"{_quoted(connection.fetch('SELECT current_database()')[0][0])}.{_quoted(schema)}."
     found = [] if database.engine == "sqlite" else _in_catalogue(connection, schema)
     for table in sorted({*tables} - {table.lower() for table, _ in found}):
         with suppress(TableError):
-            found += [(table, name) for name in connection.names(prefix + table)]
+            found += [(table, name) for name in connection.names(_sent(connection, prefix + table))]
     return [_Listed(table, prefix + table, name, _Column(name)) for table, name in found]
 
 
@@ -181,6 +180,13 @@ def _in_catalogue(connection: Connection, schema: str) -> list[tuple[Any, ...]]:
         for table in own["db_schema_tables"] or ()
         for column in table["table_columns"] or ()
     ]
+
+
+def _sent(connection: Connection, table: str) -> str:
+    """A DuckDB file's catalogue is named, since a schema may have the file's name."""
+    if not connection.source.path:
+        return table
+    return ".".join(map(_quoted, [*connection.fetch("SELECT current_database()")[0], *table.split(".")]))
 
 
 def _quoted(name: str) -> str:

@@ -3,7 +3,8 @@
 import difflib
 import re
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping
+from contextlib import closing
 from functools import partial
 from typing import Any, TypeVar
 
@@ -91,11 +92,16 @@ class MappedSource:
         been wrong, as among codes such as 12 and 12a, `consume` is called again, and must start afresh.
         So it is if the table's instants turn out to be on several clocks, or to be dates.
         """
-        result = consume(self._parts(keep_blank_rows))
+
+        def consumed() -> T:
+            with closing(self._parts(keep_blank_rows)) as parts:  # so that no failure leaves a database open
+                return consume(parts)
+
+        result = consumed()
         if mark := self._draft_decimal_mark():
             self._source = replace(self._source, decimal=mark)
             self.problems, self._clocks, self._converted = {}, {}, set()
-            result = consume(self._parts(keep_blank_rows))
+            result = consumed()
         self.problems |= {name: doubt for name, tally in self._tallies.items() if (doubt := tally.doubt())}
         worded = {name for name, tally in self._tallies.items() if tally.is_text}
         clocks = {name: each for name, each in self._clocks.items() if name not in (*worded, *self.problems)}
@@ -105,7 +111,7 @@ class MappedSource:
         have_moved = any(each.differs(readings[name], each.settings) for name, each in clocks.items())
         if have_moved or self._instants or (worded & self._converted) - self.problems.keys():
             self._text |= worded
-            return consume(self._parts(keep_blank_rows))
+            return consumed()
         return result
 
     def _draft_decimal_mark(self) -> str | None:
@@ -149,7 +155,7 @@ class MappedSource:
                 found[name] = Origin(clock=doubt.kind, shift=doubt.shift, minute=doubt.minute)
         return dict(sorted(found.items()))
 
-    def _parts(self, keep_blank_rows: bool) -> Iterator[MappedColumns]:
+    def _parts(self, keep_blank_rows: bool) -> Generator[MappedColumns, None, None]:
         positions: Mapping[str, int] = {}
         header, self._tallies = None, {}
         sign = partial(setattr, self, "signature")

@@ -23,7 +23,7 @@ from fedeffect.data.omop import sources as omop
 from fedeffect.data.omop.store import Store
 from fedeffect.data.sources.files import signature
 from fedeffect.data.sources.parts import Part
-from fedeffect.data.sources.source import NotRefreshed, Source, TableError, TableLocked, Unreadable
+from fedeffect.data.sources.source import NotRefreshed, Room, Source, TableError, TableLocked, Unreadable
 from fedeffect.identity.addresses import HomeError
 from fedeffect.identity.home import write_file
 from fedeffect.site.access.budget import Aside
@@ -43,6 +43,7 @@ _LOST = FileNotFoundError, DecodeError, UnicodeDecodeError
 
 QUERY_EVERY_S = 3600.0
 """Between an idle site's looks at a database, each of which may read it all. A judgement."""
+_QUERY_SHARE = 0.6  # of `memory_mb`, for a DuckDB file's query: journal/database-reader.md
 
 
 class _Busy(TableError):
@@ -285,7 +286,8 @@ class Loader:
                     source, policy.omop_access(), allowance(policy.resources), found
                 )
             else:
-                copy = self._snapshots.load(source, threads(policy.resources), found)
+                room = Room(int(_QUERY_SHARE * policy.resources.memory_mb), policy.resources.disk_mb)
+                copy = self._snapshots.load(source, threads(policy.resources), found, room)
         except TableError as error:
             if failure := Failure.of(error, look.key, source, None if is_asked else _now()):
                 self._note(replace(self.state(), failure=failure))

@@ -13,7 +13,7 @@ from msgspec import UNSET, json, structs
 from fedeffect.data.sources.files import digests, last_change
 from fedeffect.data.sources.mapping import AS_IDENTIFIER, MappedColumns, MappedSource
 from fedeffect.data.sources.readers import is_parquet
-from fedeffect.data.sources.source import Source, TableError
+from fedeffect.data.sources.source import Room, Source, TableError
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.site.tables import identifiers
 from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
@@ -29,9 +29,9 @@ from fedeffect.support.checked import Damaged
 _WIDE_COLUMNS, _SHORT_ROWS = 256, 1 << 19  # judgements; journal/small-runs.md has the reason
 
 
-def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotManifest, object]:
+def ingest(source: Source, scratch: Scratch, pool: Executor, room: Room) -> tuple[SnapshotManifest, object]:
     """Also gives the signature of the rows that were read, if the source is a query."""
-    mapped = MappedSource(source)
+    mapped = MappedSource(source, room=room._replace(spill=scratch.folder / "spill"))
     try:
         spilled = mapped.read(partial(_spill, scratch, pool))
     except (Damaged, MemoryError, TableError):

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from fedeffect.data.sources.files import signature
 from fedeffect.data.sources.parts import Part
-from fedeffect.data.sources.source import Source, TableError, TableLocked
+from fedeffect.data.sources.source import Room, Source, TableError, TableLocked
 from fedeffect.exact.message import canonical_json, sha256
 from fedeffect.exact.random import Keys
 from fedeffect.site.tables.columns import FINGERPRINTS, KEYS, StoredColumn
@@ -126,11 +126,11 @@ class Snapshot:
         return self.manifest.columns[name]
 
 
-def ingest(source: Source, scratch: Scratch, pool: Executor) -> tuple[SnapshotManifest, object]:
+def ingest(source: Source, scratch: Scratch, pool: Executor, room: Room) -> tuple[SnapshotManifest, object]:
     """Imports Arrow only now. It is an eighth of a site's imports, and an existing snapshot needs none."""
     from fedeffect.site.tables import ingest as reading
 
-    return reading.ingest(source, scratch, pool)
+    return reading.ingest(source, scratch, pool, room)
 
 
 class Snapshots:
@@ -144,7 +144,7 @@ class Snapshots:
     ) -> None:
         """The file `dates` remembers which rows a stated extract date was given for."""
         self._folder, self._threads, self._dates = folder, threads, dates
-        self._source = source or Source()
+        self._source, self._room = source or Source(), Room()
         self._checked: dict[str, Snapshot] = {}
 
     def current(self, aside: Callable[[], AbstractContextManager[None]] = nullcontext) -> Snapshot:
@@ -152,14 +152,16 @@ class Snapshots:
         with aside():
             return self.load(self._source, self._threads)
 
-    def load(self, source: Source, threads: int, vet: Vet | None = None) -> Snapshot:
+    def load(
+        self, source: Source, threads: int, vet: Vet | None = None, room: Room | None = None
+    ) -> Snapshot:
         """Reads the source only if it differs from the last one."""
 
         def check(rows: int, signed: object) -> None:
             if vet:
                 vet(parts_of(source, rows, signed), signed)
 
-        self._source, self._threads = source, threads
+        self._source, self._threads, self._room = source, threads, room or Room()
         signed = self._signature()
         known = self._recorded(self._state_of(signed))
         if snapshot := self.open(known) if known else None:
@@ -230,7 +232,7 @@ class Snapshots:
             ):
                 scratch = Scratch(Path(parent) / "snapshot")
                 scratch.folder.mkdir()
-                manifest, queried = ingest(self._source, scratch, pool)
+                manifest, queried = ingest(self._source, scratch, pool, self._room)
                 before, signed = signed, queried or self._signature()
                 if queried or signed == before:
                     check(manifest.rows, signed)
@@ -246,7 +248,7 @@ class Snapshots:
         """The version that these settings would make, if they fit the table. Nothing is kept."""
         with tempfile.TemporaryDirectory(prefix=_SCRATCH, dir=self._folder) as folder:
             try:
-                manifest, _ = ingest(source, scratch := Scratch(Path(folder)), pool)
+                manifest, _ = ingest(source, scratch := Scratch(Path(folder)), pool, self._room)
             except TableLocked:
                 raise
             except TableError:
