@@ -272,7 +272,7 @@ def test_duckdb_gives_what_was_meant(tmp_path):
 
 def test_a_duckdb_query_takes_days_on_the_hospital_s_clock(tmp_path):
     source = in_duckdb(
-        tmp_path / "t.duckdb", "CREATE TABLE t AS SELECT TIMESTAMPTZ '1970-01-10 21:00Z' AS given"
+        tmp_path / "t.duckdb", "CREATE TABLE t AS SELECT TIMESTAMPTZ '1970-01-10 21:00:00+00' AS given"
     )
     found = read(replace(source, time_zone="Asia/Tokyo"), tmp_path, "SELECT given, given::DATE AS day FROM t")
     assert [found.read(name, 0, 1)[0] for name in ("given", "day")] == [10.25, 10]
