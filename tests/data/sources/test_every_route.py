@@ -209,6 +209,16 @@ def test_a_materialized_view_is_an_omop_table(server, tmp_path, monkeypatch, rou
     assert cdm.compiled(source, tmp_path).version == cdm.compiled(database, tmp_path).version
 
 
+@needs_postgres
+def test_a_reading_that_fails_leaves_no_lock(server, tmp_path):
+    execute(server, "CREATE TABLE held AS SELECT 1 AS age")
+    source = replace(reached(server, "odbc"), columns={"age": "absent"})
+    with pytest.raises(TableError) as kept:
+        read(source, tmp_path, "TABLE held")
+    execute(server, "SET lock_timeout = '5s'", "TRUNCATE held")
+    assert "absent" in str(kept.value)
+
+
 def in_sqlite(path, route):
     if route == "odbc":
         return by_odbc("libsqlite3odbc.so", f"Driver=SQLite3;Database={path}")
@@ -248,6 +258,15 @@ def test_sqlite_may_hold_omop_tables(tmp_path, route):
             database.table(name).to_pandas().to_sql(name, connection, index=False)
     source = replace(in_sqlite(path, route), query=None, schema="", max_age_hours=1)
     assert cdm.compiled(source, tmp_path).version == cdm.compiled(database, tmp_path).version
+
+
+def test_a_sqlite_view_that_fails_does_not_pass_for_absent(tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "cdm.sqlite")) as connection:
+        for name in ("person", "observation_period"):
+            hospitals.hospital(0, 10)[0].table(name).to_pandas().to_sql(name, connection, index=False)
+        connection.execute("CREATE VIEW death AS SELECT * FROM dropped")
+    with pytest.raises(TableError, match="could not be read"):
+        cdm.compiled(replace(in_sqlite(path, "adbc"), query=None, schema="", max_age_hours=1), tmp_path)
 
 
 def in_duckdb(path, *statements):

@@ -139,7 +139,12 @@ def _listed(database: Database, schema: str, tables: list[str]) -> list[_Listed]
     if database.engine == "postgres":
         return _in_postgres(connection, schema)
     prefix = f"{schema}." if schema else ""
-    found = [] if database.engine == "sqlite" else _in_catalogue(connection, schema)
+    if database.engine == "sqlite":
+        listed = connection.fetch(f"SELECT name FROM {prefix}sqlite_master WHERE type IN ('table', 'view')")
+        own = [table for (table,) in listed if table.lower() in tables]
+        found = [(table, name) for table in own for name in connection.names(prefix + table)]
+    else:
+        found = _in_catalogue(connection, schema)
     for table in sorted({*tables} - {table.lower() for table, _ in found}):
         with suppress(TableError):
             found += [(table, name) for name in connection.names(_sent(connection, prefix + table))]

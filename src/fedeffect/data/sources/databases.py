@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, Literal, NamedTuple
 
 import pyarrow as pa
@@ -59,10 +59,24 @@ class Database(NamedTuple):
 @contextmanager
 def connected(source: Source, room: Room | None = None) -> Iterator[Database]:
     """What was read counts only once this has been left."""
-    with drivers.connected(source, room or Room()) as connection:
-        engine = _engine(connection)
-        with postgres.one_moment(connection) if engine == "postgres" else nullcontext():
-            yield Database(connection, engine)
+    with drivers.connected(source, room or Room()) as connection, ExitStack() as stack:
+        if (engine := _engine(connection)) != "other":
+            stack.enter_context(_transaction(connection, postgres.BEGIN if engine == "postgres" else "BEGIN"))
+        if engine == "postgres":
+            stack.enter_context(postgres.one_moment(connection))
+        yield Database(connection, engine)
+
+
+@contextmanager
+def _transaction(connection: Connection, begin: str) -> Iterator[None]:
+    with connection.explained():
+        connection.execute(begin)
+    try:
+        yield
+    finally:
+        if connection.source.odbc:  # which stays open, with its locks, until it is collected
+            with suppress(Exception):
+                connection.execute("ROLLBACK")
 
 
 def read_batches(

@@ -38,6 +38,8 @@ _EXPLAINED = {
     "the rows. Set `idle_in_transaction_session_timeout` to 0 for the site's role.",
     "at most 1664 entries": "A PostgreSQL query may have 1,663 columns at most. Select fewer, or save "
     "the table as Parquet.",
+    "too large to be written into": f"A cell is longer than ODBC can read: {ODBC_BYTES:,} bytes of text, "
+    "or its column's stated width. Leave that column out of the query, or cast it.",
     "Out of Memory Error": "The DuckDB query needs more room. Raise `memory_mb` or `disk_mb` in the policy.",
 }
 

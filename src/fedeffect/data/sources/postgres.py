@@ -72,8 +72,8 @@ A table is locked only when it is first read. One that was truncated or swapped 
 and one whose schema was swapped is of another release.
 """
 _HASH = "hashtextextended(ROW(q.*)::text, 0)"
+BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"
 _SET_UP = (
-    "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY",
     "SET LOCAL lock_timeout = '1s'",
     "SET LOCAL cursor_tuple_fraction = 1",
     "SET LOCAL extra_float_digits = 3",
@@ -87,7 +87,7 @@ _SET_ENCODING = (
 
 @contextmanager
 def one_moment(connection: Connection) -> Iterator[None]:
-    """A read-only transaction. What was read counts only once this has been left."""
+    """Within a transaction. What was read counts only once this has been left."""
     connection.failure = None
     with connection.explained():
         for statement in _SET_UP:
