@@ -43,7 +43,7 @@ _LOST = FileNotFoundError, DecodeError, UnicodeDecodeError
 
 QUERY_EVERY_S = 3600.0
 """Between an idle site's looks at a database, each of which may read it all. A judgement."""
-_QUERY_SHARE = 0.6  # of `memory_mb`, for a DuckDB file's query: journal/database-reader.md
+_QUERY_SHARE = 0.55  # of `memory_mb`, for a DuckDB file's query: journal/database-reader.md
 
 
 class _Busy(TableError):
