@@ -31,6 +31,17 @@ A patient is in one model of treatment, and her time is split between the two of
 
 Patients whose main outcome came between day 0 and the landmark are in neither model of treatment. No covariate marks them. The main outcome treats them as any further outcome treats its prior cases: each site fits the chance of that in each arm, and corrects the propensity by Bayes's rule.
 
+## What it costs
+
+Two hospitals with 15,000 patients and 200 codes, of whom 7% had the main outcome before and a quarter have it later. Each figure is the mean of 12 draws of the noise.
+
+| Study | Rounds | Kilobytes sent | Interval's width |
+|---|---|---|---|
+| One outcome | 16.2, as before | 1,390, as before | 0.0345, from 0.0346 |
+| With a negative control | 17.2, from 16.0 | 1,870, from 1,460 | 0.0346, from 0.0344 |
+
+The CPU time was the same. In six further draws, no further model was the last to settle. The models of later censoring ran there, though no outcome used them, so they now need 30% of the main models' information, and not 20%.
+
 ## A further outcome's own prior cases
 
 The same fault has a mirror. If half had a *secondary* outcome before, and other codes swayed their treatment, the score suits neither half, and that outcome was 0.048 for 0. A shared model for each of 130 outcomes would cost too many bytes, and too much privacy.

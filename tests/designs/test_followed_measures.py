@@ -79,12 +79,10 @@ def test_those_who_die_do_not_stand_for_those_who_are_lost(tmp_path, swayed):
 
 def frail_are_tested(rng, count):
     made = Patients(rng, count)
-    treated, frail = made.chance(0.5), made.chance(0.3)
+    treated, frail = made.chance(0.5), 0.4 * (made.score(210) - made.score(230))
     made.start(treated)
-    made.score(210)
-    made.add(290, made.days(-360, -31), frail)
     made.add(BLEED, made.days(1, 180), made.chance(0.3))
-    is_tested = made.chance(np.where(treated | frail, 0.9, 0.4))
+    is_tested = made.chance(np.where(treated, 0.9, expit(2 * frail + 0.5)))
     made.add(tables.TEST, made.days(90, 180), is_tested, 7 + frail + rng.normal(0, 0.6, count), tables.UNIT)
     return made
 

@@ -65,7 +65,7 @@ def test_no_outcome_is_adjusted_for_what_came_between_day_0_and_the_landmark(tmp
 def stopping_late(early):
     def make(made):
         """By lot. Nearly all bleed by day 55, and the ill later stop the new drug. Some stop early by lot."""
-        treated, illness = made.chance(0.5), made.score(210, 20)
+        treated, illness = made.chance(0.5), 0.7 * (made.score(210) - made.score(230))
         last = np.where(made.chance(np.where(treated, expit(1.2 * illness), 0.05)), made.days(60, 120), 500)
         made.start(treated, np.where(made.chance(early), made.days(1, 10), last))
         made.add(BLEED, made.days(20, 55), made.chance(0.99))

@@ -43,7 +43,7 @@ _SPARE, _LEAST_ROOM = 1.5, 8000  # rows
 _ROOTS_OF_INFORMATION = 1.0
 """Patients with less information than so many roots of the study's can bias it by about a standard error
 times their imbalance."""
-_UNSEEN = 0.2  # of the main outcome's censoring in that arm. With less, its model serves the others
+_UNSEEN = 0.3  # of the main outcome's censoring in that arm. With less, its model serves the others
 _LEAST_SCALE = 0.05
 _HEADROOM = 1.25  # a score has long tails, and its codes end at four times its scale
 
