@@ -15,6 +15,18 @@ An interval does not say how much of it is chance, which averages away, and how 
 A measured bias is no allowance. It moves both ends and adds no width, and two of them can cancel. That is what lets calibration take the controls' imbalance from the outcome's.
 An interval is made last, and only monotone maps are applied to it afterwards.
 
+## What it costs
+
+Mean widths over those of 0.7.0, in 36 sound studies of five hospitals and 14,300 patients, with binary, continuous and timed outcomes.
+
+| Figure | Ratio |
+|---|---|
+| Headline, risk ratio, secondary outcomes, equal hospitals, sites' effects | 1.00 |
+| Hazard ratio, curves, restricted mean, borrowed effects | 0.99 to 1.00 |
+| Subgroups | 1.01 |
+| Contrasts | 1.00 to 1.02 |
+| Calibrated effect | 0.98 |
+
 ## Options that lost
 
 These were settled by working them through, and were not built.
