@@ -118,8 +118,9 @@ def test_short_removals_during_every_plan_do_not_fail_a_study(simulated):
         await net.start({"a": {"rows": 100, "took_s": 2}, "unlike": UNLIKE})
         site, study = net.sites["unlike"], await net.analyst.submit("k")
         for plan in range(1, 5):
-            while site.answered.count((study, "profile")) < plan:
-                await asyncio.sleep(0.01)
+            await net.analyst.until(
+                study, lambda _, plan=plan: site.answered.count((study, "profile")) == plan
+            )
             await net.analyst.until(study, lambda status: status.progress.step == "fit")
             await withdraw(net, "unlike")
             await net.analyst.until(study, lambda status: status.progress.step == "score")
