@@ -17,6 +17,6 @@ Only the first column was built. Each figure is one draw of about 10,000 patient
 
 A course that is joined across gaps goes on at day 0 only if a refill comes, perhaps after the landmark. So the rule asks whether a dose on day 0 would join it, which earlier records decide.
 
-The rule would empty a study of going on against stopping. So it is not applied if `cohort` reads the treatment's records of day -1, and no new key was needed.
+The rule would empty a study of going on against stopping. So it is not applied if `cohort` asks for the treatment's records of day -1, and no new key was needed. At first any reading of them lifted it, and [a washout then let patients in](bugs/washout-kept-patients-on-the-drug.md).
 
 The treatment's ends are now read, but a site is not asked about them. An end that is unreadable or never comes leaves the patient out, and a blank one leaves her use to the history.

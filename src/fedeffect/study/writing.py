@@ -11,6 +11,7 @@ from fedeffect.study.model import Study
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.charlson import without_charlson
 from fedeffect.study.omop.design import design_of
+from fedeffect.study.omop.earlier_use import asks_for_earlier_users
 from fedeffect.study.omop.sets import ConceptSet
 from fedeffect.study.parse import folded
 
@@ -31,13 +32,15 @@ def as_written(study: Study) -> dict[str, Any]:
 
 
 def unlowered(study: Study) -> Study:
-    outcomes, study = design_of(study).outcomes, without_charlson(study)
+    design = design_of(study)
+    rules = {*columns.RULES} - {*[columns.UNTREATED] * asks_for_earlier_users(study, design)}
+    outcomes, study = design.outcomes, without_charlson(study)
     names = {columns.prior(name): name for name in outcomes}
     implied = {*columns.DEMOGRAPHICS}
     if len(outcomes) > 1 and study.follow_up:
         implied |= {columns.NO_PRIOR_OUTCOME, columns.NO_OUTCOME_BY_DAY_0}
     assert study.cohort
-    criteria = [renamed(term, names) for term in and_terms(study.cohort) if term not in columns.RULES]
+    criteria = [renamed(term, names) for term in and_terms(study.cohort) if term not in rules]
     return structs.replace(
         study.design.with_columns_renamed(study, names),
         new_users=study.new_users and structs.replace(study.new_users, labelled=msgspec.UNSET),

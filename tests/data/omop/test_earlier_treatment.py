@@ -44,9 +44,13 @@ def test_who_is_already_treated_is_known_on_day_0(tmp_path, gap, last, refills):
 
 @pytest.mark.parametrize(
     ("cohort", "has_rule"),
-    [("age > 1", True), ("NOT long_ago", True), ("NOT target", False), ("target", False), ("lately", False)],
+    [
+        *((each, True) for each in ("age > 1", "NOT long_ago", "long_ago", "NOT target", "NOT lately")),
+        *((each, True) for each in ("lately = 0", "NOT (lately OR age < 18)", f"target AND {RULE}")),
+        *((each, False) for each in ("target", "lately", "lately > 0 OR age < 18", "target AND NOT lately")),
+    ],
 )
-def test_a_cohort_may_have_its_own_rule_on_earlier_use(cohort, has_rule):
+def test_only_a_cohort_that_asks_for_earlier_users_keeps_those_who_go_on(cohort, has_rule):
     days = {"long_ago": [-365, -30], "lately": [-30, -1]}
     lookbacks = {name: {"concepts": "target", "days": each} for name, each in days.items()}
     parsed = parse_study(study(cohort=cohort, lookbacks=lookbacks))

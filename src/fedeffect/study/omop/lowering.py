@@ -20,6 +20,7 @@ from fedeffect.study.omop.charlson import with_charlson
 from fedeffect.study.omop.definitions import is_helper
 from fedeffect.study.omop.design import Design, design_of, outcomes_of
 from fedeffect.study.omop.domains import PARTICULARS
+from fedeffect.study.omop.earlier_use import leaves_out_the_treated
 from fedeffect.study.omop.sections import LONGEST_DAYS, Entry, Lookback, NewUsers, Window
 from fedeffect.study.omop.sets import Concepts, ConceptSet, as_set
 from fedeffect.study.roles import formulas, uses
@@ -191,19 +192,8 @@ def _check_next(study: Study) -> None:
 
 
 def _rules_of(study: Study, design: Design) -> list[str]:
-    """An entry's patients who are already on the treatment cannot start it, so they are left out.
-
-    A `cohort` that reads the treatment's records of the day before has its own rule for them.
-    """
-    treatment, lookbacks = design.arms[1], design.lookbacks.items()
-    earlier = {
-        name
-        for name, each in lookbacks
-        if each.concepts == treatment and each.days[0] < 0 <= each.days[1] + 1
-    }
-    read = {column for role, column in uses(study) if role == "cohort"}
-    is_left = study.entry and read.isdisjoint({treatment, design.flag(treatment), *earlier})
-    return [rule for rule in columns.RULES if rule in design.rules or (rule == columns.UNTREATED and is_left)]
+    chosen = [columns.UNTREATED] * leaves_out_the_treated(study, design)
+    return [rule for rule in columns.RULES if rule in (*design.rules, *chosen)]
 
 
 def _with_rules(rules: list[str], cohort: str | None) -> str:
