@@ -14,14 +14,16 @@ from copy import deepcopy
 
 import psutil
 
+from fedeffect.study.check import Offer, check_columns
 from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
+from fedeffect.study.roles import uses
 from tests.data.omop import records as cdm
 from tests.data.omop import test_atlas as atlas
 
 MOST_BYTES = 256 << 10
 MOST_S, MOST_MORE_BYTES = 15, 512 << 20
-"""For one study, in the process's own time. The slowest takes about an eighth of that."""
+"""For one study, in the process's own time. The slowest takes about a sixth of that."""
 
 FLAT = {
     "title": "A study",
@@ -58,6 +60,11 @@ OMOP = cdm.study(
     cohort="age > 40 AND NOT often",
     derived={"often": "bleeds > 2"},
 )
+OFFERS = {
+    "code": Offer("text", ("038.9", "04", "i50")),
+    "day": Offer("date"),
+    "kind": Offer("text", tuple(f"kind {n}" for n in range(100))),
+}
 PIECES = [
     *"019.eE+-*/(),'\"_%?[]\\<>= \t\n\0aßİ٣",
     *(" AND ", " OR ", "NOT ", " BETWEEN ", " IN (", " LIKE ", " IS NULL", "abs(", "x", "''", "1e999", "0.0"),
@@ -185,6 +192,20 @@ def many_next_episodes():
     return document | {"entry": {"event": "ulcer", "treatment": "target", "landmark_days": 1}}
 
 
+def long_when_written_out(key):
+    """Each of its conditions has 19,200 tests once the derived ones that it names are written out."""
+    derived = {f"d{n}": " OR ".join(f"x>{n + k}" for k in range(480)) for n in range(20)}
+    texts = [" OR ".join([f"d{n % 20}" for n in range(39)] + [f"z>{at}"]) for at in range(500)]
+    subgroups = {f"s{at}": text.replace("z", "w") for at, text in enumerate(texts[:32])}
+    study = {"outcome": "y OR d0", "covariates": ["age"], "modifiers": [], "cohort": "age > 1"}
+    return FLAT | study | {"derived": derived, "subgroups": subgroups, "negative_controls": [], key: texts}
+
+
+def long_list():
+    values = ",".join(f"'value {n}'" for n in range(1400))
+    return FLAT | {"subgroups": {f"s{at}": f"kind IN ('kind {at}', {values})" for at in range(3)}}
+
+
 def with_a_long_set():
     definition = atlas.definition(*[atlas.event()] * 2000)
     definition["ConceptSets"][atlas.BLEED]["expression"]["items"] = [
@@ -206,6 +227,9 @@ BUILT = {
     "long conditions": lambda: (
         FLAT | {"negative_controls": [" OR ".join(f"c{n}>{k}" for k in range(38)) for n in range(500)]}
     ),
+    "controls written out": lambda: long_when_written_out("negative_controls"),
+    "outcomes written out": lambda: long_when_written_out("secondary_outcomes"),
+    "long lists": long_list,
     "many covariates": lambda: FLAT | {"covariates": [f"c{n}" for n in range(25_000)]},
     "many sets": lambda: cdm.study(
         concepts={f"s{n}": [n + 1] for n in range(1190)},
@@ -259,8 +283,10 @@ def main(names):
             continue
         try:
             with capped(), suppress(StudyError):
-                parse_study(document)
+                study = parse_study(document)
                 accepted += 1
+                offers = {column: [OFFERS.get(column, Offer("number"))] for _, column in uses(study)}
+                check_columns(study, offers)
         except Exception as error:
             print(f"fault in {name}: {error!r:.200}", flush=True)
         if (seconds := time.process_time() - began) > MOST_S / 10:

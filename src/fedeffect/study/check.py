@@ -8,6 +8,8 @@ from fedeffect.study.codes import as_number
 from fedeffect.study.computing import derived_kinds
 from fedeffect.study.conditions import ColumnMismatch, Condition, Constant, Test
 from fedeffect.study.dates import TEMPORAL
+from fedeffect.study.derived import each_written_out
+from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import FollowUp, Question, Study, StudyError
 from fedeffect.study.roles import condition_of, conditions, every_test, formulas, measures, operands, uses
 from fedeffect.study.slips import may_be_a_slip
@@ -65,11 +67,18 @@ def check_columns(question: Question, catalog: Catalog) -> None:
 
 def _check_subgroups(question: Question) -> None:
     """The treatment may decide who has a secondary outcome, so the arms of such patients are not alike."""
-    for text in question.secondary_outcomes or ():
-        columns = (text,) if question.outcome_type == "continuous" else condition_of(question, text).columns()
-        for name, subgroup in question.subgroups.items():
-            tests = condition_of(question, subgroup).tests()
-            if {*columns} <= {test.column for test in tests if test.operator != "blank"}:
+    secondary, derived = question.secondary_outcomes or (), formulas(question)
+    if not (secondary and question.subgroups):
+        return
+    tested = {
+        name: {test.column for test in condition_of(question, text).tests() if test.operator != "blank"}
+        for name, text in question.subgroups.items()
+    }
+    outcomes = each_written_out(map(parse_condition, secondary), derived)
+    for text in secondary:
+        columns = {text} if question.outcome_type == "continuous" else {*next(outcomes).columns()}
+        for name in tested:
+            if columns <= tested[name]:
                 raise StudyError(
                     f"The subgroup {name!r} depends on the secondary outcome {text!r}, so it chooses "
                     "patients by what happened to them later. Define it by what was known before treatment."
@@ -84,10 +93,15 @@ def _check_baseline(question: Question, plan: FollowUp) -> None:
         )
     if later := [column for column in plan.endings if column in question.covariates]:
         raise StudyError(f"The covariate {later[0]!r} ends follow-up, so it is not known before treatment.")
-    endings = [condition_of(question, text) for text in (question.outcome, plan.competing) if text]
+    events = (condition_of(question, text) for text in (question.outcome, plan.competing) if text)
+    endings = [
+        (event.columns()[0], {0.0, 1.0, *(each for test in event.tests() for each in test.constants)})
+        for event in events
+        if len(event.columns()) == 1
+    ]
     for role, condition in conditions(question):
         for test, sign in condition.signed_tests() if role in ("cohort", "subgroup") else ():
-            if _selects_by_time(test, sign, plan) or any(_selects_by_ending(test, each) for each in endings):
+            if _selects_by_time(test, sign, plan) or any(_selects_by_ending(test, *each) for each in endings):
                 raise StudyError(
                     f"The {role} depends on {test.column!r}, so it chooses patients by what happened to them "
                     "later. To compare those who were still followed at some time, set `follow_up.landmark`."
@@ -106,11 +120,9 @@ def _selects_by_time(test: Test, sign: bool, plan: FollowUp) -> bool:
     return not is_at_start and (keeps_longer or threshold <= plan.horizon)
 
 
-def _selects_by_ending(test: Test, ending: Condition) -> bool:
+def _selects_by_ending(test: Test, column: str, codes: set[Constant]) -> bool:
     """Leaving out a blank, or a code for unknown, does not."""
-    if ending.columns() != (test.column,) or test.operator not in ("=", "flag"):
-        return False
-    return {*test.constants} <= {0.0, 1.0, *(each for own in ending.tests() for each in own.constants)}
+    return test.column == column and test.operator in ("=", "flag") and {*test.constants} <= codes
 
 
 def _advice(question: Question, column: str) -> str:

@@ -20,6 +20,7 @@ from fedeffect.study.dates import TEMPORAL, Temporal, kind_of
 from fedeffect.study.model import StudyError
 from fedeffect.study.table import Kind, Labels, Values, is_blank, to_precision
 from fedeffect.support import checkpoints
+from fedeffect.support.caching import cached_property
 
 Mask = NDArray[np.bool_]
 Constant = float | str
@@ -82,7 +83,11 @@ class Condition:
         raise NotImplementedError
 
     def columns(self) -> tuple[str, ...]:
-        return tuple(sorted({test.column for test in self.tests()}))
+        return tuple(sorted(self._columns))
+
+    @property
+    def _columns(self) -> frozenset[str]:
+        raise NotImplementedError
 
 
 @dataclass(frozen=True)
@@ -100,6 +105,10 @@ class Test(Condition):
 
     def signed_tests(self, sign: bool = True) -> Iterator[tuple["Test", bool]]:
         yield self, sign
+
+    @property
+    def _columns(self) -> frozenset[str]:
+        return frozenset([self.column])
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         checkpoints.check()
@@ -243,6 +252,10 @@ class Not(Condition):
     def signed_tests(self, sign: bool = True) -> Iterator[tuple[Test, bool]]:
         return self.operand.signed_tests(not sign)
 
+    @property
+    def _columns(self) -> frozenset[str]:
+        return self.operand._columns
+
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         return ~self.operand.evaluate(columns)
 
@@ -256,6 +269,11 @@ class All(Condition):
     def signed_tests(self, sign: bool = True) -> Iterator[tuple[Test, bool]]:
         for operand in self.operands:
             yield from operand.signed_tests(sign)
+
+    @cached_property
+    def _columns(self) -> frozenset[str]:
+        """Kept, since hundreds of conditions may share this one."""
+        return frozenset[str]().union(*(operand._columns for operand in self.operands))
 
     def evaluate(self, columns: Mapping[str, Values]) -> Truth:
         holds, known = self.operands[0].evaluate(columns)

@@ -109,6 +109,11 @@ def sources(columns: Iterable[str], formulas: Formulas) -> set[str]:
 
 def written_out(condition: Condition, formulas: Formulas) -> Condition:
     """With each named condition in place of its name, so that bounds and checks see what it tests."""
+    return next(each_written_out([condition], formulas))
+
+
+def each_written_out(conditions: Iterable[Condition], formulas: Formulas) -> Iterator[Condition]:
+    """They share each named condition, so together they are no larger than their text."""
     done: dict[str, Condition] = {}
 
     def write(part: Condition) -> Condition:
@@ -122,7 +127,7 @@ def written_out(condition: Condition, formulas: Formulas) -> Condition:
                 return done[column] if _sign(part) > 0 else Not(done[column])
         return part
 
-    return write(condition) if formulas else condition
+    return map(write, conditions) if formulas else iter(conditions)
 
 
 def _sign(test: Test) -> int:

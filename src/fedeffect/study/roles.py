@@ -9,7 +9,15 @@ from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from fedeffect.study.conditions import Condition, Test
-from fedeffect.study.derived import Formulas, behind, check_written_out, gather, sources, written_out
+from fedeffect.study.derived import (
+    Formulas,
+    behind,
+    check_written_out,
+    each_written_out,
+    gather,
+    sources,
+    written_out,
+)
 from fedeffect.study.formulas import ColumnReference, names, nodes
 from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import FollowUp, Question
@@ -57,7 +65,8 @@ def condition_of(question: Question, text: str) -> Condition:
 def conditions(question: Question) -> Iterator[tuple[Role, Condition]]:
     """Every part of the question that is true or false of a row, with named conditions written out."""
     derived = formulas(question) if question.derived else {}
-    return ((role, written_out(condition, derived)) for role, condition in _as_written(question))
+    roles, written = zip(*_as_written(question), strict=True)
+    return zip(roles, each_written_out(written, derived), strict=True)
 
 
 def _as_written(question: Question) -> Iterator[tuple[Role, Condition]]:

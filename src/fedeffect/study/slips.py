@@ -3,6 +3,8 @@
 import difflib
 import re
 from collections.abc import Collection, Sequence
+from functools import lru_cache
+from typing import NamedTuple
 
 _CODE = re.compile(r"[a-z]?\d\d[\w.]*")
 _ALIKE = 0.55  # the share of letters in common, as 'mdcr' has with 'medicare'; a judgement
@@ -22,16 +24,30 @@ def may_be_a_slip(value: str, levels: Collection[str]) -> bool:
     return not _CODE.fullmatch(value) and bool(difflib.get_close_matches(value[:100], others, 1, _ALIKE))
 
 
+class _Parts(NamedTuple):
+    letters: str
+    words: list[str]  # sorted
+    pieces: list[str]
+    bounds: list[str]
+
+
+@lru_cache(maxsize=1 << 13)
+def _parts(text: str) -> _Parts:
+    """Kept, since each value of a list is compared with each level."""
+    words = re.findall(r"[^\W_]+", text)
+    return _Parts("".join(words), sorted(words), _PIECE.findall(text), _BOUND.findall(text))
+
+
 def _has_same_words(value: str, level: str) -> bool:
     """Whether the two differ only in punctuation, or in the order of their words."""
-    words, level_words = (re.findall(r"[^\W_]+", each) for each in (value, level))
-    return "".join(words) == "".join(level_words) or sorted(words) == sorted(level_words)
+    mine, theirs = _parts(value), _parts(level)
+    return mine.letters == theirs.letters or mine.words == theirs.words
 
 
 def _is_sibling(value: str, level: str) -> bool:
     """Whether they are the same to the letter, but for marks of one series, or two words changing sides."""
-    mine, theirs = _PIECE.findall(value), _PIECE.findall(level)
-    if len(mine) != len(theirs) or _BOUND.findall(value) != _BOUND.findall(level):
+    mine, theirs = _parts(value).pieces, _parts(level).pieces
+    if len(mine) != len(theirs) or _parts(value).bounds != _parts(level).bounds:
         return False
     places = [at for at in range(len(mine)) if mine[at] != theirs[at]]
     return all(_are_of_a_series(mine[at], theirs[at]) for at in places) or _is_turned(mine, theirs, places)
