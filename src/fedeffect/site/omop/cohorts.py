@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from fedeffect.data.omop import sources
-from fedeffect.data.omop.manifest import RULES, Allowance, OverDisk, Problem, Unusable
+from fedeffect.data.omop.manifest import RULES, Allowance, Problem, Unusable
 from fedeffect.data.omop.store import Store, held
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import Source, TableError, Unreadable
@@ -34,7 +34,6 @@ from fedeffect.support.checked import Damaged
 from fedeffect.support.disk import sync_path
 
 _SCRATCH = "tmp"
-_NO_DISK = "The study needs more disk than the site allows, by `disk_mb` in its policy."
 _ENGINE_SHARE = 0.4
 """Of `memory_mb`, for DuckDB's own buffers. It needs more beside them: journal/omop-cohorts.md."""
 _KEPT_SHARE = 0.25  # of `disk_mb`, for cohorts to which no study is pinned; a judgement
@@ -143,8 +142,6 @@ class Cohorts:
         kills = system_kills()
         try:
             return self._run(compilation.run)
-        except OverDisk:
-            raise Unusable(Problem(_NO_DISK, is_denied=True)) from None
         except Lost as error:
             self._kills[key] += system_kills() > kills
             raise MachineFault(str(error)) from None

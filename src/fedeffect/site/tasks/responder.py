@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from fedeffect.cohort.flat.size import count_cohort_rows
 from fedeffect.cohort.workspace import Workspace
-from fedeffect.data.omop.manifest import Unusable
+from fedeffect.data.omop.manifest import OverDisk, Unusable
 from fedeffect.data.omop.store import Store
 from fedeffect.data.omop.stored import StoredCohort
 from fedeffect.data.sources.source import TableError
@@ -238,6 +238,8 @@ class Responder:
                     task, pin, request, snapshot, policy, workspace, aside, seating
                 )
             return dataclasses.replace(answer, extract=extract)
+        except OverDisk:
+            reason = "The study needs more disk than the site allows, by `disk_mb` in its policy."
         except (Held, Abandoned, RecordLost, MemoryError, *PASSING_FAULTS) as error:
             if (lasting := lasting_reason(error)) and not (task.pin and may_be_covered):
                 return ProposedRefusal(task, pin, "not_estimable", lasting, question, extract=extract)
