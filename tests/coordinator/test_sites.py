@@ -167,9 +167,10 @@ def test_a_site_is_not_told_that_it_sent_the_refusal_which_stands_for_its_withdr
             await asyncio.sleep(0.05)
         await site.call(lambda c: c.sites.decisions.withdraw("b"), 5)
         assert (await net.analyst.until(study)).state == "published"
-        assert await received(site) == [(study, "profile"), (study, "fit")]
+        assert await received(site) == site.answered
         page = await site.call(lambda c: c.sites.received("b", site_api.Enquiry()))
-        assert [each.study for each in page.studies] == [study]
+        assert all(each.summary for each in page.answers)
+        assert [(each.study, each.answer) for each in page.studies] == [(study, "estimate")]
 
 
 @pytest.mark.parametrize("naming", [{"coverage": {"required": ["a"]}}, {"sites": {"only": ["a", "b"]}}])
