@@ -3,7 +3,7 @@
 **Problem.** [The hospital says when an export is whole](refresh.md), but release 0.7.0 kept what it knew of that in four places: the manifest, a file with the last refresh's reason, a table of faults in the node's memory, and the stamps of the file at each look.
 None said which export it was about, and a wrong count was in none of them. Testers showed seven faults from that, two of them with an effect of the wrong sign.
 
-**Choice.** `site/loading/state.py` has the whole of it, with no I/O: the accepted manifest, whether a count has revoked it or is awaited, the lone file that was seen being written, and the last failure with the key of its files and settings.
+**Choice.** `site/loading/state.py` has the whole of it, with no I/O: the accepted manifest, whether a count has revoked it or is awaited, the lone file that was seen being written, and the last failure with a hash of its files and one of its settings.
 The manifest keeps its own file, so that 0.7.0's homes open. The rest is one file that names the manifest's time, and is void under any other. So accepting an export is still one rename, and no kill can leave the two at odds.
 Both the command and the node load through one function, which vets the parts before a copy is kept or a date is spent.
 
@@ -25,6 +25,9 @@ What is left has no sign in any stamp: a new file whose writing the node never s
 The price is that a file which is renamed within a tick of its last write waits for the command, if its folder changes again before the node has looked.
 
 **Tests.** `tests/site/loading/test_sequences.py` has 36 stories of 40 steps. With one rule taken out at a time, so many failed: waiting for a count 24, revoking 22, a failure's key 26, remembering a written file 8, and births 5. A further 300 stories of a text file passed.
+
+**A wrong first version.** A failure had one key for the export and the settings, so an edit of the policy made a failed refresh go untold again. The stories' model had the same mistake, and the outside case found it.
+Other settings now only earn another try where the node may load by itself.
 
 **Costs.** The aim was no more code, and it was missed: `site/loading` went from 597 lines to about 700. It took in 31 from `site/tables/faults.py`, and gave about 30 to `site/tables/parts.py`.
 

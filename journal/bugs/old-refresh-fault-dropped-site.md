@@ -4,6 +4,6 @@ A tester of 0.7.0 found it (`old_refresh_fault_drops_site_later`). A study that 
 
 **Cause.** `record/refresh-fault` did not say which export it was about.
 
-**Fix.** A failure has the key of the files and settings that it was found in. For a database it ends once the accepted rows are seen again.
+**Fix.** A failure names the files that it was found in. For a database it ends once the accepted rows are seen again.
 
 **Test.** `tests/site/loading/test_sequences.py`.

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedeffect.data.sources.source import Source, TableError
+from fedeffect.site.access.policy import OmopRules, Policy, open_policy
 from fedeffect.site.loading import changes, loader
 from fedeffect.site.troubles import lasting_reason
 from fedeffect.support.disk import birth_ns
@@ -113,7 +114,9 @@ class Story:
 
     def edits(self):
         self.site.set(missing=("", str(-self.chance.randrange(1, 10**9))))
-        self.has_failed = False
+
+    def edits_the_policy(self):
+        self.site.policy = self.chance.choice([open_policy(), Policy(omop=OmopRules(("drug",)))])
 
     def loses_its_data(self):
         shutil.rmtree(self.site.home.data, ignore_errors=True)

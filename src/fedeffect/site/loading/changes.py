@@ -34,11 +34,11 @@ class Changes:
     def hangs(self) -> bool:
         return time.monotonic() > self._looking_since + HUNG_S
 
-    def look(self, source: Source, settings: object) -> Look:
+    def look(self, source: Source, settings: str) -> Look:
         """Raises TableError if the source is out of reach."""
         if source.is_server:
             state = omop.state(source) if source.schema else None
-            return Look(omop.key_of(settings), None if state is None else omop.key_of(state))
+            return Look(settings, state=None if state is None else omop.key_of(state))
         self._looking_since = time.monotonic()
         try:
             return _look_at_files(source, existing(source), settings)
@@ -62,16 +62,18 @@ class Changes:
         return self.were_found(manifest)
 
 
-def _look_at_files(source: Source, path: Path, settings: object) -> Look:
+def _look_at_files(source: Source, path: Path, settings: str) -> Look:
     try:
         stamps: Any = omop.state(source) if omop.is_omop(source) else signature(source)
     except TableError as error:
-        return Look(omop.key_of(settings, str(error)), _NO_TABLE)
-    key = omop.key_of(settings, [(each.inode, each.size, each.modified_ns) for each in stamps])
+        return Look(settings, omop.key_of(str(error)), _NO_TABLE)
+    export = omop.key_of([(each.inode, each.size, each.modified_ns) for each in stamps])
     if source.is_database or path.is_dir():
-        return Look(key, omop.key_of(stamps))
+        return Look(settings, export, omop.key_of(stamps))
     chain = tuple(map(stamp, (file := path.resolve(), file.parent, file.parent.parent)))
-    return Look(key, omop.key_of(stamps), chain, birth_ns(file), path.suffix.lower() in PARQUET_SUFFIXES)
+    return Look(
+        settings, export, omop.key_of(stamps), chain, birth_ns(file), path.suffix.lower() in PARQUET_SUFFIXES
+    )
 
 
 def _has_checksums(source: Source, manifest: Manifest) -> bool:

@@ -126,7 +126,7 @@ class Loader:
         if not (source.is_server and (last := state.standing) and (loaded := self._serving(source, last))):
             return self._current()
         if (source.is_unwatched or self._changes.were_found(last)) and not _is_young(source, state):
-            raise state.refusal(omop.key_of(self._read_by(source)), _now(), is_seen=not source.is_unwatched)
+            raise state.refusal(Look(self._read_by(source)), _now(), is_seen=not source.is_unwatched)
         return loaded
 
     def look_if_due(self, aside: Aside) -> None:
@@ -223,7 +223,7 @@ class Loader:
             if listed and (loaded := self._serving(source, listed)):
                 self._note_if_free(state, replace(state, failure=None))
                 return loaded
-            if fault := state.fault(look.key, _now()):
+            if fault := state.fault(look, _now()):
                 raise fault
             with self._alone(waits=False):
                 if self.state() not in (before, state):
@@ -236,8 +236,9 @@ class Loader:
     def _look(self, source: Source) -> Look:
         return self._changes.look(source, self._read_by(source))
 
-    def _read_by(self, source: Source) -> object:
-        return _settings(source, False), _settings(source, True), sorted(self._policy().omop_access().domains)
+    def _read_by(self, source: Source) -> str:
+        domains = sorted(self._policy().omop_access().domains)
+        return omop.key_of(_settings(source, False), _settings(source, True), domains)
 
     def _listed(self, source: Source, state: State, look: Look) -> Manifest | None:
         """The manifest whose parts the source still has, or None for a lone file that is to be loaded."""
@@ -250,7 +251,7 @@ class Loader:
         )
         self._looked_at = time.monotonic()
         if not is_same:
-            raise state.refusal(look.key, _now(), is_seen=not source.is_unwatched)
+            raise state.refusal(look, _now(), is_seen=not source.is_unwatched)
         return last
 
     def _serving(self, source: Source, manifest: Manifest) -> Loaded | None:
@@ -289,7 +290,7 @@ class Loader:
                 room = Room(int(_QUERY_SHARE * policy.resources.memory_mb), policy.resources.disk_mb)
                 copy = self._snapshots.load(source, threads(policy.resources), found, room)
         except TableError as error:
-            if failure := Failure.of(error, look.key, source, None if is_asked else _now()):
+            if failure := Failure.of(error, look, source, None if is_asked else _now()):
                 self._note(replace(self.state(), failure=failure))
             raise
         except (ValueError, EOFError, NotImplementedError) as error:  # as the libraries of formats raise

@@ -17,8 +17,10 @@ _ADVICE = "The site takes no new study until `fedeffect site refresh` is run."
 
 
 class Look(NamedTuple):
-    key: str
-    """Names the settings and, for files, the export: a failure holds while this is the same."""
+    settings: str
+    """A hash of all that decides how the source is read."""
+    export: str = ""
+    """A hash that changes when files are written."""
     state: str | None = None
     """Changes whenever the rows may have. None if only reading them could tell."""
     chain: tuple[Stamp, ...] = ()
@@ -43,7 +45,8 @@ class Look(NamedTuple):
 
 
 class Failure(Struct, frozen=True):
-    key: str
+    settings: str
+    export: str
     message: str
     reason: str | None
     """What studies are told. With none, they wait."""
@@ -51,15 +54,14 @@ class Failure(Struct, frozen=True):
     """If the node found it by itself, so that the file may be unfinished."""
 
     @classmethod
-    def of(cls, error: TableError, key: str, source: Source, found_at: datetime | None) -> Self | None:
+    def of(cls, error: TableError, look: Look, source: Source, found_at: datetime | None) -> Self | None:
         """None if another try may do better. Files that a refresh calls whole are at fault, if no disk is."""
         is_in_files = not (found_at or source.is_database or getattr(error.__context__, "errno", None))
         if not (is_in_files or isinstance(error, Unreadable | NotRefreshed)):
             return None
         reason = getattr(error, "reason", Unreadable("").reason)
-        return cls(
-            key, str(error) if found_at else f"The last refresh failed. {reason} {_ADVICE}", reason, found_at
-        )
+        message = str(error) if found_at else f"The last refresh failed. {reason} {_ADVICE}"
+        return cls(look.settings, look.export, message, reason, found_at)
 
 
 class State(Struct, frozen=True):
@@ -113,9 +115,11 @@ class State(Struct, frozen=True):
             return found
         return replace(found, is_outdated=last.is_outdated or not last.lists(found))
 
-    def fault(self, key: str, now: datetime) -> TableError | None:
-        """Why the last load failed, if the source and its settings are still as they were."""
-        if not (failure := self.failure) or failure.key != key:
+    def fault(self, look: Look, now: datetime, *, may_load: bool = True) -> TableError | None:
+        """Why the last load of this export failed. Other settings earn another try, if the node may load."""
+        if not (failure := self.failure) or failure.export != look.export:
+            return None
+        if failure.settings != look.settings and (may_load or failure.found_at):
             return None
         if not (failure.found_at and failure.reason):
             return NotRefreshed(failure.message, failure.reason)
@@ -123,13 +127,13 @@ class State(Struct, frozen=True):
         error.is_lasting = now >= failure.found_at + timedelta(seconds=SETTLED_S)
         return error
 
-    def refusal(self, key: str, now: datetime, *, is_seen: bool = True) -> TableError:
+    def refusal(self, look: Look, now: datetime, *, is_seen: bool = True) -> TableError:
         """For a new study, once the source is not what was accepted."""
         change = "has not been loaded"
         if last := self.standing:
             when = f"{last.refreshed:%Y-%m-%d %H:%M} UTC"
             change = f"{'has' if is_seen else 'may have'} changed since it was loaded at {when}"
-        return self.fault(key, now) or NotRefreshed(f"The source {change}. {_ADVICE}")
+        return self.fault(look, now, may_load=False) or NotRefreshed(f"The source {change}. {_ADVICE}")
 
 
 def as_expected(look: Look, listed: Manifest | None, found: Manifest) -> Manifest:
