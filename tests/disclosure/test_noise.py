@@ -141,11 +141,10 @@ def told(kind, columns, only=None):
     """
     request, usual = drafted(kind)
     score, found = PooledScore.read(request), draft_of(request, columns)
-    own = sealed.score_layout(score.own_plan(usual.summary))
-    moves = (
-        (score.layout, found.sums - usual.sums),
-        (own, found.summary.arrays["own"] - usual.summary.arrays["own"]),
-    )
+    # A site's own sums take their units from its stated rows, which one patient more redraws.
+    own, its_own = (sealed.score_layout(score.own_plan(each.summary)) for each in (usual, found))
+    in_usual_units = found.summary.arrays["own"] * its_own.units / own.units
+    moves = (score.layout, found.sums - usual.sums), (own, in_usual_units - usual.summary.arrays["own"])
     squares = 0.0
     for layout, moved in moves:
         for name, place in layout.places.items():
@@ -175,9 +174,9 @@ def shares(request):
         (cost.other_outcome - PLANNING.other_outcome, lambda at: changed(at, "sprain")),
         (cost.member - PLANNING.member, lambda at: rows_of(patients(600), np.arange(600) != at)),
     ]
-    shares = [np.median([told(kind, change(at)) for at in range(15)]) / charged for charged, change in facts]
+    shares = [np.median([told(kind, change(at)) for at in range(45)]) / charged for charged, change in facts]
     of_covariates = ("table", "gram", "mix", "bins")  # what her weight tells of them is not charged
-    flagged = [told(kind, changed(at, "diabetes"), of_covariates) for at in range(15)]
+    flagged = [told(kind, changed(at, "diabetes"), of_covariates) for at in range(45)]
     shares.append(np.median(flagged) / (cost.covariate + cost.modifier - PLANNING.covariate))
     return shares
 
