@@ -90,7 +90,9 @@ def test_a_profile_names_a_declared_code_by_its_number():
         own["days"] += 3 * own["treated"] * (own["ward"] == 205)
     declared = declaring('columns.ward.type = "code"')
     finished = run(sites, declared, covariates=[*COVARIATES, "ward"], modifiers=["ward"])
-    usual, other = finished.predict(MemoryTable.of({"ward": np.array([101.0, 205.0])}))
+    (usual,), (other,) = (
+        finished.predict(MemoryTable.of({"ward": np.array([ward])})) for ward in (101.0, 205.0)
+    )
     assert other.estimate - usual.estimate == pytest.approx(3, abs=0.8)
 
 

@@ -222,7 +222,7 @@ def test_columns_show_roles_blanks_clashes_values_and_every_site_that_lacks_one(
 
 def test_warnings_call_things_what_the_page_calls_them():
     sites = estimate().sites
-    network = SimpleNamespace(sites=["north", "south"], rows_of=lambda site: 45)
+    network = SimpleNamespace(sites=["north", "south"], share_of=lambda sites: 0.5)
     omissions = [t.Omission(path, ("north",)) for path in ("modifiers.age", "survival.time_lost")]
     stored = (
         *warnings.missing(90, sites),

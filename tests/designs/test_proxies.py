@@ -27,6 +27,7 @@ from fedeffect.study.model import StudyError
 from fedeffect.study.parse import parse_study
 from tests.machine import PUBLIC_DATA, needs_public_data
 from tests.worlds.hidden import Hidden, run, two_stage
+from tests.worlds.wards import known
 
 ROOT = Path(__file__).parents[2]
 MESSY = Hidden(sizes=(1500, 900), proxies=(1, 2), blanks=0.1)
@@ -330,8 +331,13 @@ def catheterisation():
 
 
 @needs_public_data
-def test_the_interval_for_catheterisation_holds_the_published_figure(catheterisation):
-    assert catheterisation.effect.low < -1.80 < catheterisation.effect.high
+@known("P18: the published figure is of linear models, and the interval holds it for few seeds")
+def test_the_interval_for_catheterisation_holds_the_published_figure():
+    reference = real.REFERENCES["rhc-proxies"]
+    for seed in range(3):
+        seeded = replace(reference, study=reference.study | {"seed": seed})
+        effect = real.estimate_of(seeded, PUBLIC_DATA, Limits(mu=np.inf)).effect
+        assert effect.low < -1.80 < effect.high
 
 
 @needs_public_data

@@ -15,7 +15,8 @@ ROWS = 60_000
 def small_pages(monkeypatch):
     monkeypatch.setattr("fedeffect.messages.learner.plan._ROWS_PER_ROOT", 50)
     monkeypatch.setattr("fedeffect.cohort.blocks.BLOCK_ROWS", 2048)
-    for module in ("learner.site.pages.", "scoring.totals.censoring._", "scoring.further.recording._"):
+    scoring = ("totals.censoring._", "totals.lost_counts.", "further.recording.")
+    for module in ("learner.site.pages.", *(f"scoring.{each}" for each in scoring)):
         monkeypatch.setattr(f"fedeffect.{module}PAGE_ROWS", 4000)
 
 

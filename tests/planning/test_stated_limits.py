@@ -73,9 +73,9 @@ def test_a_stated_limit_gives_its_estimand(study, size, most):
 def test_with_noise_its_interval_holds_the_mean_over_rows():
     site = sessions()
     sites, truth = Hospitals({"only": site}), site["_effect"].mean()
-    draws = [sites.run(STUDY | {"rows_per_patient": 200}, limits=Limits(secret=str(n))) for n in range(96)]
+    draws = [sites.run(STUDY | {"rows_per_patient": 200}, limits=Limits(secret=str(n))) for n in range(384)]
     effects = [each.estimate.effect for each in draws]
-    assert sum(errors(each, truth) < 1.96 for each in effects) >= 88
+    assert sum(errors(each, truth) < 1.96 for each in effects) >= 4 * 88
     assert np.mean([each.estimate for each in effects]) == pytest.approx(truth, abs=0.03)
 
 

@@ -66,3 +66,16 @@ def test_no_draw_of_the_noise_doubles_the_interval_for_the_rotterdam_data():
         effect = real._run(study | {"covariates": covariates}, sites, **redrawn(draw)).estimate.effect
         widths.append(effect.high - effect.low)
         assert max(widths) < 2 * min(widths)
+
+
+@needs_public_data
+@known("P56: from 1991, nearly all post-menopausal women with positive nodes were treated")
+def test_the_weights_balance_the_rotterdam_data():
+    """The case `rotterdam_weights_do_not_balance`. A pooled logistic model with splines leaves under 0.3."""
+    covariates = ["age", "meno", "size", "grade", "nodes", "pgr", "er", "chemo", "year"]
+    study = {"treatment": "hormon", "outcome": "status", "outcome_type": "survival", "estimand": "att"}
+    study |= {"covariates": covariates, "follow_up": {"time": "dtime", "horizon": 1826}}
+    rows = pd.read_csv(PUBLIC_DATA / "rotterdam" / "rotterdam.csv.gz")
+    for draw in range(10):
+        estimate = real._run(study, (rows[at::4] for at in range(4)), **redrawn(draw)).estimate
+        assert max(abs(line.after or 0) for line in estimate.balance) <= 0.3

@@ -13,7 +13,7 @@ from fedeffect.messages.request import header_of
 from fedeffect.site import answers
 from fedeffect.study.memory import MemoryTable
 from tests.worlds.declaring import settled
-from tests.worlds.wards import BINARY, run, wards
+from tests.worlds.wards import BINARY, redrawn, run, wards
 
 ROWS = 2000
 TROPONIN = BINARY | {"outcome": "troponin > 0.04"}
@@ -67,7 +67,9 @@ def test_a_filler_of_ones_beside_ten_true_values_is_named_as_the_cause():
     own = sites["site_0"]
     kept = np.flatnonzero(own["died"] == 0)[:10]
     own["unwell"] = np.where(np.isin(np.arange(ROWS), kept), own["unwell"], 1.0)
-    assert re.search(FILLED, refusals(sites, **BINARY | {"outcome": "unwell"})["site_0"])
+    for draw in range(6):  # in some, the noise lets the site name the rarer value
+        found = refusals(sites, options=redrawn(draw), **BINARY | {"outcome": "unwell"})
+        assert re.search(FILLED, found["site_0"])
 
 
 @pytest.mark.parametrize(

@@ -30,6 +30,8 @@ BLANK = ""
 REVERSED = "seems to be the other way round here than at other sites, as when 0 and 1 are swapped"
 
 _LEAST_PATIENTS = 20  # with fewer values, a site's units and its commoner value are not judged
+_NEXT_TO_NONE, _TRACE = 30, 0.01
+"""Patients, and their share. Noise can give a value of under eleven patients so many, and so a name."""
 _MANY_PATIENTS = 220  # among whom the few that a description hides are a small share
 _MOST_MOVED = 0.03  # of the patients whom a threshold selects, who may depend on the units
 _NEAREST_TIME_UNITS = 4.0  # times. No two are nearer than a week and a month
@@ -177,7 +179,7 @@ class Majority(Struct, frozen=True, tag=True):
             return None
         here = own.share(self.value)
         is_rare = self.share >= 0.75 and here < 0.25
-        is_absent = here == 0 and own.filled >= _MANY_PATIENTS
+        is_absent = here < min(_NEXT_TO_NONE / max(own.filled, 1), _TRACE) and own.filled >= _MANY_PATIENTS
         if is_absent and (1 - self.share) * own.filled >= SURELY_EXPECTED:  # a swap would leave it to those
             return "is the same for nearly every patient here, though not at other sites"
         return REVERSED if own.filled >= _LEAST_PATIENTS and (is_rare or is_absent) else None

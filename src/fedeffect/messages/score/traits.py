@@ -89,7 +89,7 @@ def _with_noise(sampling: int, compared: int) -> Layout:
     common = math.sqrt(_COMMON_SHARE) * _LEADING_NOISE
     # A patient is in every compared outcome's sums, so they share one allowance of privacy.
     shared = noise * math.sqrt(max(compared / _UNSHARED, 1.0))
-    further = (part(f"further {at}", np.full(FURTHER_SIZE, shared), (1 + at,)) for at in range(compared))
+    further = (part(f"further {at}", np.full(FURTHER_SIZE, shared), (0, 1 + at)) for at in range(compared))
     return Layout(
         (replace(patients, common=common), *others, *further),
         counts=1 + compared,
