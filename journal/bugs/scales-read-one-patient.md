@@ -11,6 +11,6 @@
 **The cost.** A site with four tested lookbacks needs about 160 values of each to have a say in the usual scale, where it needed 100. It is still checked against the others'.
 
 **Left.** Profile's descriptions of a narrow cohort's covariates also share one sample, and the same attack works there (K31). With 10 pairs of derived columns and 201 patients, some pair's spreads differed for 9 of 10 secrets if she had the diagnosis, and for none if she had not. The budget admits that study.
-A thinner sample for each column was worked out, and not built. It would only raise the number of columns needed, since each also has its own decisions, such as whether it is blank, at 0.12 of mu squared each. The budget must count those, as it does for concept sets.
+A thinner sample for each column was worked out, and not built. It would only raise the number of columns needed, since each also has its own decisions, such as whether it is blank, at 0.12 of mu squared each. The budget must count those, as it does for concept sets. [Formulas now have both](formulas-quantiles.md).
 
 **Test:** `test_the_scales_of_two_lookbacks_do_not_show_the_one_patient_between_them`.

@@ -349,7 +349,6 @@ def test_a_span_that_one_patient_has_does_not_show_in_the_noise():
     assert abs(error(1) - error(0)) < 0.35
 
 
-@known("K31: a narrow cohort's columns are described from one sample, so two can be compared exactly")
 def test_the_quantiles_of_two_columns_do_not_show_the_one_patient_between_them(tmp_path):
     """Each pair differs only if she has HIV. Their factors would find any difference within the rounding."""
     pairs = {f"a{at}": f"{1 + at / 10} * lab" for at in range(10)}
@@ -364,3 +363,16 @@ def test_the_quantiles_of_two_columns_do_not_show_the_one_patient_between_them(t
 
     well, ill = (sum(differing(secret, str(draw)) for draw in range(10)) for secret in (0, 1))
     assert ill <= well + 2, (well, ill)
+
+
+@pytest.mark.parametrize(
+    "as_outcome", [False, pytest.param(True, marks=known("K31: an outcome is described with its extremes"))]
+)
+def test_one_far_value_does_not_set_the_rounding_of_a_formulas_quantiles(tmp_path, as_outcome):
+    role = {"outcome": "x"} if as_outcome else BINARY | {"covariates": ["x"]}
+    formula = derived(f"1000 + lab - 1e6 * ({CHOSEN})", **role)
+    request = first_step(study(cohort="n BETWEEN 600 AND 800", **formula).question()).request
+    table = tables(hospitals(1))["site_0"]
+    for draw in range(10):
+        summary = answer(request, "site_0", table, Limits(secret=str(draw)), Workspace(tmp_path)).summary
+        assert 1100 < summary.arrays["quantiles"][:, 0].max() < 1200

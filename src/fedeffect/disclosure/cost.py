@@ -28,7 +28,7 @@ from fedeffect.messages.summaries import unsealed_layout
 from fedeffect.messages.sums import COUNT_NOISE, Layout
 from fedeffect.study.model import OutcomeType, Question
 from fedeffect.study.other_outcomes import other_outcomes
-from fedeffect.study.roles import subgroup_families
+from fedeffect.study.roles import subgroup_families, worked_out
 
 _HALF = 0.5
 """The share of her follow-up that an event takes away, and about what weighting adds to a usual patient."""
@@ -64,6 +64,8 @@ class Cost(Struct, frozen=True, omit_defaults=True):
     """The part of `member` that is told by sums over all on whom the models are fitted."""
     stated: float = 0.0
     """The part of `member` that is told by the site's stated rows, whose noise is never raised."""
+    described: float = 0.0
+    """Her value of a formula that Profile describes. Its sample is never made thinner."""
 
     def __add__(self, other: "Cost") -> "Cost":
         return Cost(*(floats(astuple(self)) + floats(astuple(other))).tolist())
@@ -86,6 +88,9 @@ _HISTORIES = Cost(modelled=3.0, covariate=0.05)
 The count and the tally tell about 1, and the steps 2: journal/finishing-the-score.md."""
 _SHARING_HISTORIES = Cost(modelled=0.5)
 """Of the further sparse models that share their noise, which tell a quarter as much as one model's steps."""
+
+_DESCRIBED = Cost(described=0.2)
+"""Of a formula's quantiles, if she moves from tail to tail: journal/bugs/formulas-quantiles.md."""
 
 _UNREAD = 1.35
 """What the sums tell, over what `cost_of` reads in them, since she also moves their squares, the checks'
@@ -137,6 +142,7 @@ def charged(question: Question, cost: Cost) -> Cost:
         return cost
     raised = cost * _UNREAD + _HISTORIES * question.intake.has_history
     raised += _SHARING_HISTORIES * (max(noise_multiples(further_targets(question)), default=1.0) > 1)
+    raised += _DESCRIBED * (not worked_out(question).isdisjoint(question.described))
     raised += Cost(stated=min(ROWS_COST, cost.member))
     return raised if question.follow_up else replace(raised, outcome=cost.outcome, subgroup=cost.subgroup)
 

@@ -53,6 +53,11 @@ def formulas(question: Question) -> Formulas:
     return gather(question.derived or {}, [condition for _, condition in _as_written(question)])
 
 
+def worked_out(question: Question) -> set[str]:
+    """The derived columns that hold numbers, and not a condition's truth."""
+    return {name for name, formula in formulas(question).items() if not isinstance(formula, Condition)}
+
+
 def check_conditions(question: Question) -> None:
     check_written_out((condition for _, condition in _as_written(question)), formulas(question))
 

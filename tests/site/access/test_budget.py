@@ -80,7 +80,8 @@ CAMPAIGNS = {
         4,
     ),
     "a derived cohort": (in_turn({}, {"cohort": "ABS(n - 17) > 0"}), 20),
-    "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 33),
+    "a covariate for one patient": (in_turn({"covariates": ("x",), "derived": {"x": "hiv * (n = 17)"}}), 16),
+    "its quantiles": (in_turn({"covariates": ("x",), "derived": {"x": "cost + 99 * hiv * (n = 17)"}}), 16),
     "with more noise": (in_turn(FOR_ONE | {"noise": 4}), 16),
     "a changed arm": (in_turn({"treatment": "n > 500"}, {"treatment": "n > 500 OR n = 17"}), 20),
     "two subgroups": (in_turn({"subgroups": TWO}), 16),
@@ -601,3 +602,17 @@ def test_a_time_of_stopping_that_is_written_for_one_patient_is_charged(end):
     follow_up = FollowUp(time="age", horizon=50, on_treatment=OnTreatment(**{end: "x"}))
     study = {"outcome_type": "survival", "follow_up": follow_up, "derived": {"x": "99 - 98 * hiv * (n = 17)"}}
     assert answered(in_turn(study)[:10]) <= 4
+
+
+@wards.known("K33: a second plan keeps the noise with which the first was admitted, and is charged again")
+def test_a_second_plan_loses_no_site_that_answered_the_first():
+    ledger, check, asked = Budget(Database(":memory:")), Check(hospital(), Policy()), []
+    for changes in in_turn({}, {"cohort": "n <> 17"})[:31]:
+        study = replace(question(), **changes)
+        if (verdict := ledger.admission("ann", study, check)).action != "answer":
+            break
+        asked.append((study, ledger.admit(repr(study), "ann", study, "table", Policy(), verdict.noise)))
+        ledger.charge(repr(study), "ann", study, expected_cost(study), Policy(), verdict.noise)
+    for study, noise in asked:
+        assert ledger.verdict(f"again {study!r}", "ann", study, check, noise=noise).action == "answer"
+        ledger.charge(f"again {study!r}", "ann", study, expected_cost(study), Policy(), noise)

@@ -21,6 +21,7 @@ from fedeffect.study.parse import parse_study
 from tests.data.omop import records as cdm
 from tests.data.omop import test_atlas as atlas
 from tests.site.loading.homes import Site
+from tests.worlds.wards import known
 
 SOLUTION, OLD_HIV, BOTH, HIV_TEST, ASYLUM, HISTORY, HAD_HIV = 16, 28, 29, 31, 51, 61, 62
 PRISON, OLD_PRISON, HOME, TRANSGENDER, SELF_REPORT, BLACK, WHITE = 52, 53, 54, 800, 801, 8516, 8527
@@ -196,3 +197,22 @@ def test_a_study_that_asks_for_them_is_declined_and_not_left_empty(site, outcome
 def test_the_eras_of_another_drug_can_be_read(site):
     era = defined("DrugEra", cdm.TARGET, CodesetId=0)
     assert not cohort_of(site, cdm.study(concepts={"era": era}, covariates=["era"])).manifest.problems
+
+
+@known("K32: what is worked out when the tables are loaded counts barred records too")
+def test_a_table_that_has_only_barred_records_looks_empty(tmp_path):
+    def provenance(name, records):
+        made = cdm.Database()
+        for person in range(1, 40):
+            made.patient(
+                person, (cdm.TARGET if person % 2 else cdm.COMPARATOR, person), (cdm.BLEED, 2 * person)
+            )
+        made.rows["measurement"] += records
+        source = Source(path=str(made.write(tmp_path / name)), extract_date=datetime.date(2026, 1, 1))
+        policy = Policy(omop=OmopRules(DOMAINS, (cdm.CREATININE,)))
+        return cohort_of(Site(tmp_path / f"{name} home", source, policy), cdm.STUDY).provenance
+
+    assert (
+        provenance("some", [(1, cdm.CREATININE, -5, 1.0, cdm.MG_DL)]).domains
+        == provenance("none", []).domains
+    )

@@ -17,6 +17,7 @@ from fedeffect.study.parse import parse_study
 from tests.data.omop import records as cdm
 from tests.data.omop import test_atlas as atlas
 from tests.site.omop.test_budget import DRUGS, hospital
+from tests.worlds.wards import known
 
 ULCERS, RARE = 70, 15
 
@@ -162,3 +163,25 @@ def test_a_tested_lookbacks_scale_is_near_the_truth_and_no_others_is_told(tmp_pa
     table = cdm.compiled(database, tmp_path, document)
     found = [told(table, document, tmp_path, str(secret))[1].scales for secret in range(8)]
     assert all([*scales] == ["level"] and 0.7 < scales["level"][0] < 1.4 for scales in found)
+
+
+@known("K31: the columns of a compiled cohort are described from one sample, so two can be compared exactly")
+def test_the_quantiles_of_two_lookbacks_do_not_show_the_one_patient_between_them(tmp_path):
+    units = [{"take": "latest", "unit": 0, "other_units": [[cdm.MG_DL, 1 + at / 30]]} for at in range(30)]
+    lookbacks = {f"{side}_{at}": {"concepts": side, **each} for side in "ab" for at, each in enumerate(units)}
+    sets = {"a": [cdm.CREATININE], "b": {"of": "a", "without": {"concepts": "aids", "days": [-99, 0]}}}
+    document = cdm.study(concepts=sets | {"aids": [cdm.AIDS]}, lookbacks=lookbacks, covariates=[*lookbacks])
+    described = parse_study(document).question().described
+
+    def differing(name, is_ill):
+        database = hospital(130, DRUGS[:2])
+        database.rows["measurement"] += [
+            (n, cdm.CREATININE, -7 * n, n / 50, cdm.MG_DL) for n in range(1, 130)
+        ]
+        database.rows["condition_occurrence"] += [(1, cdm.AIDS, -20)] * is_ill
+        table = cdm.compiled(database.write(tmp_path / name), tmp_path, document)
+        arrays = (told(table, document, tmp_path, str(secret))[0].arrays for secret in range(8))
+        found = (dict(zip(described, each["spreads"], strict=False)) for each in arrays)
+        return sum(any(spreads[f"a_{at}"] != spreads[f"b_{at}"] for at in range(30)) for spreads in found)
+
+    assert differing("ill", True) <= differing("well", False)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from fedeffect.cohort.profile.sample import in_order, rough_spread
 from fedeffect.disclosure.decisions import always_enough, is_enough, lowered, margins
 from fedeffect.disclosure.small_cells import rounded
+from fedeffect.disclosure.thinning import some_of
 from fedeffect.exact.maths import Floats
 from fedeffect.messages.cohort.description import (
     FEW_VALUES,
@@ -31,10 +32,12 @@ def describe(
     most_levels: int = MOST_LEVELS,
     about: object = None,
     may_name: Callable[[str, int], bool] = lambda level, patients: True,
+    share: float = 1.0,
 ) -> tuple[Description, list[int]]:
     """The description, and the number of patients in each of its levels or bins, for the release gate.
 
-    `about` names patients whom a study has chosen. Every threshold and rounding then has noise.
+    `about` names patients whom a study has chosen. Every threshold and rounding then has noise. A
+    formula's quantiles rest on that `share` of its values.
     """
     if about is None:
         limits = replace(limits, mu=math.inf)
@@ -60,7 +63,11 @@ def describe(
     ones = int(np.count_nonzero(values == 1))
     if not is_enough(filled - ones - int(np.count_nonzero(values == 0)), limits, "not a flag", about):
         return flag(patients, blanks, int(rounded(lowered(ones, filled, limits, "ones", about), limits))), []
-    ordered, least = in_order(values), min(least + int(margins(1, limits, "bins", about)[0]), filled // 2)
+    ordered = in_order(values)
+    if share < 1:  # one patient at either end would set the rounding of the nearest cut
+        ordered = some_of(ordered, max(int(share * filled), 2 * least), limits, about)
+        ordered = ordered.clip(ordered[least // 2], ordered[-1 - least // 2])
+    least = min(least + int(margins(1, limits, "bins", about)[0]), len(ordered) // 2)
     quantiles, bins = _quantiles(ordered, least)
     cuts, width = tuple(quantiles.tolist()), rough_spread(ordered)
     return Description(Kind.NUMBER, patients, blanks, levels(_few_values(ordered, least)), cuts, width), bins

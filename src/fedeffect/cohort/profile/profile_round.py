@@ -14,13 +14,14 @@ from fedeffect.cohort.workspace import Workspace
 from fedeffect.disclosure.decisions import counted_by
 from fedeffect.disclosure.draft import Draft, PartSize
 from fedeffect.disclosure.small_cells import rounded
-from fedeffect.disclosure.thinning import IN_SHAPES, is_kept
+from fedeffect.disclosure.thinning import IN_FORMULAS, IN_SHAPES, is_kept
 from fedeffect.exact.message import Message
 from fedeffect.messages import layout
 from fedeffect.messages.cohort.description import Kind
 from fedeffect.messages.cohort.profile_summary import Levels, described_outcomes, shapes
 from fedeffect.messages.protocol import UNFORESEEN, Limits, NotEstimable
 from fedeffect.messages.request import Header
+from fedeffect.study.roles import worked_out
 from fedeffect.study.table import Table
 
 _NO_ROOM = (
@@ -49,12 +50,16 @@ def answer(header: Header, table: Table, limits: Limits, workspace: Workspace) -
     cells, entries = [], 0
     described = () if header.counts_only else question.described
     medians, quantiles = [], list[tuple[float, ...]]()
+    numbers = worked_out(question)
     for index, name in enumerate([*described, *outcomes]):
         workspace.checkpoint()
         values, is_outcome = sample.read(name)[kept], index >= len(described)
         if is_outcome:
             values = as_outcome(values, name)
-        column, groups = describe(values, limits, about=[counted_by(question), name, question.derived or {}])
+        # A formula can differ from another column in one patient. An outcome's bounds need its tails.
+        share = IN_FORMULAS if name in numbers and not is_outcome else 1.0
+        about = [counted_by(question), name, question.derived or {}]
+        column, groups = describe(values, limits, about=about, share=share)
         if column.cuts and not is_outcome and len(quantiles) == len(arrays["quantiles"]) - len(outcomes):
             raise NotEstimable(_NO_ROOM)
         arrays["kinds"][index], arrays["spreads"][index] = column.kind, column.width

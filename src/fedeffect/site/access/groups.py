@@ -18,7 +18,7 @@ from fedeffect.study.grammar import parse_condition
 from fedeffect.study.model import Question
 from fedeffect.study.omop.columns import DIED, prior
 from fedeffect.study.other_outcomes import for_every_outcome, other_outcomes
-from fedeffect.study.roles import condition_of, formulas, measures
+from fedeffect.study.roles import condition_of, formulas, measures, worked_out
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
 
@@ -209,9 +209,10 @@ class Sums(Asked, frozen=True):
         terms = [*map(parsed, criteria(question))]
         yield from (_Sum(term, tuple(terms[:at]), cost.criterion) for at, term in enumerate(terms))
 
-        traits = [_Sum(each, cohort, cost.side) for each in subgroups]
+        traits, numbers = [_Sum(each, cohort, cost.side) for each in subgroups], worked_out(question)
         for name in question.described:
             in_all = cost.covariate + cost.modifier * (name in question.modifiers)
+            in_all += cost.described * (name in numbers)
             traits += [_Sum(ColumnReference(name), arm, in_all, is_refitted=True) for arm in arms]
         # With `age >= 18`, a child's age moves the sums of age too, since it decides whether she is in them.
         # So they are charged with the cohort's count, or else their difference would seem to single her out.

@@ -28,8 +28,8 @@ class MoreNoise(NamedTuple):
 
 
 def in_rows(cost: Cost) -> Cost:
-    """The part that the site's stated rows tell. They keep their usual noise."""
-    return Cost(member=cost.stated, stated=cost.stated)
+    """The part that the site's stated rows and its descriptions tell. They keep their usual noise."""
+    return Cost(member=cost.stated, stated=cost.stated, described=cost.described)
 
 
 def in_outcomes(cost: Cost) -> Cost:
