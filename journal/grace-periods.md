@@ -52,7 +52,7 @@ A patient's clones already counted as one in the variance. Each line has the mea
 - **An outcome on day 0 leaked into the history.** Only those who had started have a choice on that day, so the record predicted a start perfectly. Those rows' scores were extreme, and the model of censoring gave them weights of 20. A secondary outcome was 5 standard errors off in 2 of 40 draws of `grace-same-day-harm`. Leaving the record out took its error from 1.71 to 1.03 times the pooled one, and the main bias from -0.45 to 0.00.
   It was found last, in a column that only looked a little noisy. The worlds in which starts come first were run again, but for `grace-next-day`, `grace-mixed-harm` and 100 draws of `grace-day`.
 
-Fitting censoring with the clones' weights was our first guess, and was not built: with 3% lost each day, the gap was no larger than with few lost. Sixty draws of `grace-mixed` and of `grace-same-day` from before the last change covered 98% and 97%, and their hazard ratios 97% and 95%.
+Fitting censoring with the clones' weights was our first guess, and was not built: with 3% lost each day, the gap was no larger than with few lost. The guess was right, and [heavier loss later showed it](bugs/loss-in-a-grace-period-biased-risks.md). Sixty draws of `grace-mixed` and of `grace-same-day` from before the last change covered 98% and 97%, and their hazard ratios 97% and 95%.
 
 ## Long periods (W81)
 

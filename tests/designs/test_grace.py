@@ -80,7 +80,7 @@ def test_each_patient_chooses_and_is_cloned_as_the_rules_say(tmp_path):
         rows = rows_of_patient(clones, table, person)
         arms = [1] if has_started else [0] if DAYS in days else [0, 1]
         ended, is_event = min(event, death, lost, 10), event <= min(death, lost, 10)
-        time = max(ended, is_event or death <= lost)
+        time = max(ended, 0.5)
         assert [clones.read(name, 0, clones.rows)[rows].tolist() for name in ("treated", "bleed")] == [
             arms,
             [is_event] * len(arms),
@@ -109,7 +109,7 @@ def test_the_entry_event_is_no_outcome_of_day_0(tmp_path):
     concepts = STUDY["concepts"] | {"admission": [cdm.ULCER], "bleed": [cdm.ULCER, cdm.BLEED]}
     table = cdm.compiled(database, tmp_path, STUDY | {"concepts": concepts})
     found = [cdm.values(table, person, "bleed", "days_to_bleed") for person in (1, 2, 3)]
-    assert found == [(0, 10), (1, 1), (1, 4)]
+    assert found == [(0, 10), (1, 0.5), (1, 4)]
 
 
 @pytest.mark.parametrize(

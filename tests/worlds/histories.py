@@ -14,13 +14,14 @@ NEW_USERS = {"target": "new", "comparator": "old"}
 
 
 class Patients:
-    """Days count from each one's day 0. Nothing is recorded after a death."""
+    """Days count from each one's day 0. Nothing is recorded after a death, or once she is lost."""
 
-    def __init__(self, rng, count, death=NEVER):
+    def __init__(self, rng, count, death=NEVER, lost=NEVER):
         self.rng, self.count, self.tables = rng, count, tables.Hospital(rng, count)
         self.age = rng.integers(40, 90, count)
-        self._last = np.minimum(death, np.where(self.chance(0.02), 700, 900))
-        self.tables.people(self.age, self._last, self._last < 900)
+        death = np.minimum(death, np.where(self.chance(0.02), 700, 900))
+        self._last = np.minimum(death, lost)
+        self.tables.people(self.age, self._last, (death < 900) & (death <= lost))
         self.add(299, self.days(-700, 900))
 
     def chance(self, share):

@@ -51,11 +51,18 @@ class Fitted:
     """(n,): the rows that are counted as patients, if not all are. The others may still have weights."""
     own_weights: Mapping[int, Floats] = field(default_factory=dict)
     """(n,), by an outcome's number: those that it takes in place of the `weights`, if any differ."""
+    chosen_later: bool = False
+    """Whether an arm's rows depend on how long each was followed, so that only its weights show its loss."""
 
     @property
     def described(self) -> Floats:
         """The propensity by which overlap is reported."""
         return self.propensity if self.calibrated is None else self.calibrated
+
+    @property
+    def stands_for(self) -> Floats:
+        """(n,): each row's weight in a model of its arm's loss."""
+        return self.weights if self.chosen_later else np.ones(len(self.weights))
 
     @classmethod
     def joined(cls, pieces: Sequence[tuple["Fitted", slice]]) -> "Fitted":

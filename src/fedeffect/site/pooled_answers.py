@@ -314,7 +314,7 @@ def _score(request: Message, design: Score, cohort: _Rows, table: Table, limits:
     )
     plans = [asked.plan, own_plan] if own_plan else [asked.plan]
     basis = linear_basis(SharedModels.of(request).problem)
-    recording = Recording.fit(cohort, basis, SharedPredictors.of(request))
+    recording = Recording.fit(cohort, models, basis, SharedPredictors.of(request))
     for place, in_arm in recording.unrecorded.items():
         about = "unrecorded arm", census.about, other_outcomes(question)[place].text
         arrays["lacks"][len(question.subgroups) + place] |= is_enough(in_arm, limits, *about)
@@ -359,10 +359,10 @@ def _under(request: Message, cohort: _Rows) -> tuple[_Rows, SiteFit]:
 
 
 def _reweighted(request: Message, cohort: SiteRows, models: SiteFit, weighting: Weighting | None) -> SiteFit:
-    """With the site's own corrections to the chances of loss, and then the design's weights."""
-    models = _then(models, level_loss.main_weighting(cohort, models))
+    """With the design's weights, and the site's own corrections to the chances of loss."""
+    models = _then(_then(models, level_loss.main_weighting(cohort, models)), weighting)
     basis = linear_basis(SharedModels.of(request).problem)
-    return _then(_then(models, lost_counts.main_weighting(cohort, models, basis)), weighting)
+    return _then(models, lost_counts.main_weighting(cohort, models, basis))
 
 
 def _then(models: SiteFit, weighting: Weighting | None) -> SiteFit:

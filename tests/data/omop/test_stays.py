@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from fedeffect.console.form import values as form
-from fedeffect.data.omop.manifest import AT_DISCHARGE
+from fedeffect.data.omop.manifest import BEFORE_DAY_1
 from fedeffect.study.keys import identifier_hashes
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.wording import design_in_words
@@ -75,7 +75,7 @@ def test_each_patient_is_followed_as_the_rules_say(tmp_path, gap, origin):
             if zero <= LANDMARK:
                 continue
         last = min(zero + HORIZON, death, end)
-        days = AT_DISCHARGE if is_from_discharge and last == zero else max(last - zero, 0)
+        days = BEFORE_DAY_1 if is_from_discharge and last == zero else max(last - zero, 0)
         assert cdm.values(table, person, "days_at_risk", "died") == (days, last == death)
         for name, records in (("readmission", [first for first, _ in stays[1:]]), ("bleed", bleeds)):
             events = sorted(day - zero for day in records if zero < day <= last)
@@ -139,7 +139,7 @@ def test_every_stay_is_a_row_with_its_own_day_0(tmp_path, gap, washout):
             if all(row[1:3]):
                 last = min(zero + HORIZON, death, end)
                 back = [first - zero for first, _ in stays if discharge < first <= last]
-                days = [*back, AT_DISCHARGE if last == zero else max(last - zero, 0)][0]
+                days = [*back, BEFORE_DAY_1 if last == zero else max(last - zero, 0)][0]
                 is_treated = any(0 <= day - day0 <= LANDMARK for day in doses)
                 bled = -1 if bleed <= min(day0 + LANDMARK, last) else zero < bleed <= last
                 assert row[3:] == (is_treated, ulcer < day0, bool(back), days, bled)

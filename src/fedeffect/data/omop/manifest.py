@@ -18,10 +18,11 @@ RULES = 3
 ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])
 PRIOR = -1
 """An outcome's value for a patient who had it before being at risk. For others it is the event's day."""
-AT_DISCHARGE = 0.5
-"""From discharge, the time of a death in hospital, and of censoring as a patient leaves alive.
+BEFORE_DAY_1 = 0.5
+"""The time of whatever ends follow-up on the day of discharge, or on day 0 of a grace period.
 
-At one time deaths count first. So they follow any censoring in hospital, and both precede day 1's events.
+At one time deaths and events count first, and both they and that day's censoring precede day 1's events. A
+death in hospital has this time too, so it follows any censoring there.
 """
 
 

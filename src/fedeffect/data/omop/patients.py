@@ -18,7 +18,7 @@ from fedeffect.data.omop import cdm
 from fedeffect.data.omop.courses import end_treatment
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.interruptions import Interruptions, note_outages
-from fedeffect.data.omop.manifest import AT_DISCHARGE, Access
+from fedeffect.data.omop.manifest import BEFORE_DAY_1, Access
 from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import WITNESSES, Witnesses
 from fedeffect.data.omop.periods import observe
@@ -234,9 +234,8 @@ def _followed(engine: Engine, design: Design) -> _Found:
                 THEN least(day0 + origin + $horizon, last_day, death, stopped, censored) - day0 ELSE 0
             END AS at_risk,
             {columns.OBSERVED} AND death IS NOT DISTINCT FROM day0 + at_risk AS {columns.DIED},
-            CASE WHEN $is_from_discharge AND at_risk = origin AND {columns.OBSERVED}
-                THEN {AT_DISCHARGE}::FLOAT
-                ELSE greatest(at_risk - origin, ({columns.DIED} AND $has_grace)::INT)
+            CASE WHEN ($is_from_discharge OR $has_grace) AND at_risk = origin AND {columns.OBSERVED}
+                THEN {BEFORE_DAY_1}::FLOAT ELSE greatest(at_risk - origin, 0)
             END AS {columns.DAYS_AT_RISK}
         FROM aged LEFT JOIN (SELECT person, day AS death FROM deaths) USING (person)
             LEFT JOIN spans USING (person, day0) LEFT JOIN ends USING (person)

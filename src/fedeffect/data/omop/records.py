@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.census import Tally
 from fedeffect.data.omop.engine import Engine
-from fedeffect.data.omop.manifest import AT_DISCHARGE, ENTRY, PRIOR
+from fedeffect.data.omop.manifest import BEFORE_DAY_1, ENTRY, PRIOR
 from fedeffect.data.omop.matches import in_sets, value_and_unit
 from fedeffect.data.omop.refills import runs_of
 from fedeffect.data.omop.tables import Tables
@@ -50,7 +50,7 @@ def sparse_columns(engine: Engine, design: Design) -> Iterator[Entries]:
         WHERE day < 0 AND (known IS NULL OR known <= {known_by}[place + 1])""",
         lambda place, _: design.flag(names[place]),
     )
-    soonest = AT_DISCHARGE if design.from_discharge else 1
+    soonest = BEFORE_DAY_1 if design.from_discharge or design.grace else 1
     engine.put("outcomes", {"place": [names.index(name) for name in design.outcomes]})
     yield from _entries(
         engine,

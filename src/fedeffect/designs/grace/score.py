@@ -129,6 +129,7 @@ class Score(score.Score):
                 evidence=evidence,
                 refinement=refinement + signs * (other - taken) / FURTHER,  # as the plan's `doubt` does
                 kept=is_own,
+                chosen_later=True,
                 own_weights={
                     number: each.weights(taken, entries, rows.treated, last[entries])
                     for number, each in settled.items()

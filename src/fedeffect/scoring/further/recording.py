@@ -15,7 +15,7 @@ from fedeffect.cohort.rows import Alike, Block, Cohort, Ending, Places
 from fedeffect.exact.features import take
 from fedeffect.exact.fused import fused
 from fedeffect.exact.maths import Floats, expit, floats, log
-from fedeffect.learner.interface import in_own_arm
+from fedeffect.learner.interface import SiteFit, in_own_arm
 from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.fixed_terms import linear_terms
@@ -65,7 +65,7 @@ class Recording:
     """For those whose blanks a covariate with many levels explains."""
 
     @classmethod
-    def fit(cls, cohort: Cohort, basis: Basis, shared: SharedPredictors) -> "Recording":
+    def fit(cls, cohort: Cohort, main: SiteFit, basis: Basis, shared: SharedPredictors) -> "Recording":
         block = cohort.block(0, PAGE_ROWS, ())
         rows = len(block.first)
         models: list[_Model] = [("censored", places) for places in censored_apart(block)]
@@ -107,7 +107,7 @@ class Recording:
         for place in (places[0] for label, places in models if label == "missing"):
             if block.levels() and (found := LevelLoss.of(by_level(place, *each) for each in pages)):
                 fitted.by_level[place] = found
-            if loss := LostCounts.fit(cohort, 1 + place, basis, partial(plain, place)):
+            if loss := LostCounts.fit(cohort, 1 + place, main, basis, partial(plain, place)):
                 fitted.losses[place] = loss
         return fitted
 

@@ -33,7 +33,7 @@ from fedeffect.study.conditions import Mask
 _PAGE_ROWS = 1 << 15
 _LEAST_LOSS = 0.02
 """A hazard of censoring that is as good as none. The log of a far smaller one would sway every fit on it."""
-_LAST, _STRUCK, _IN_ARM, _INDICES = 0, 1, 2, slice(3, None)  # what an `_ArmFit` is told of each row
+_LAST, _STRUCK, _IN_ARM, _COUNT, _INDICES = *range(4), slice(4, None)  # what an `_ArmFit` is told of a row
 _CENSORED, _EVENT = 0, 1  # their places among the `log_hazards`
 
 
@@ -82,7 +82,8 @@ class _ArmFit:
             self.leading = columns[:, :_PAGE_ROWS]
         first = self._pages[0] if self._pages else None
         last, struck = columns[_LAST].astype(np.intp), columns[_STRUCK] > 0
-        self._pages.append(hazards.fit_hazard(columns[_INDICES], last, struck, _CENSORED, first))
+        page = hazards.fit_hazard(columns[_INDICES], last, struck, _CENSORED, first, columns[_COUNT])
+        self._pages.append(page)
         self._sizes.append(max(len(last), 1))
 
 
@@ -92,11 +93,12 @@ def _endings(lived: Floats, known: Mask, ending: NDArray[np.uint8]) -> Floats:
 
 
 def _by_arm(
-    endings: Floats, weights: Floats, indices: Floats, treated: Mask, counted: Mask | bool
+    endings: Floats, fitted: Fitted, indices: Floats, treated: Mask, counted: Mask | bool
 ) -> list[Floats]:
     """What each arm's fit is told of its rows."""
+    weights = fitted.weights, fitted.stands_for
     return [
-        np.vstack([endings, weights, indices[:, arm]]).compress(counted & (treated == arm), axis=1)
+        np.vstack([endings, *weights, indices[:, arm]]).compress(counted & (treated == arm), axis=1)
         for arm in (0, 1)
     ]
 
@@ -122,7 +124,7 @@ class Censoring:
         def of_block(start: int, stop: int, fitted: Fitted) -> list[Floats]:
             block = cohort.block(start, stop, ())
             endings = _endings(block.outcome, block.known, block.ending)
-            return _by_arm(endings, fitted.weights, log_hazards(fitted.means), block.treated, True)
+            return _by_arm(endings, fitted, log_hazards(fitted.means), block.treated, True)
 
         for by_arm in models.each(of_block, cohort.spans()):
             for fit, columns in zip(fits, by_arm, strict=True):
@@ -159,9 +161,7 @@ class Censoring:
                 recorded = np.ones(len(own_index), bool)
                 recorded[first.missing] = False
                 endings = _endings(followed.lived, recorded, followed.ending)
-                by_arm = _by_arm(
-                    endings, fitted.weights, with_own_index(usual, own_index), block.treated, recorded
-                )
+                by_arm = _by_arm(endings, fitted, with_own_index(usual, own_index), block.treated, recorded)
                 told += zip(fits[places], by_arm, strict=True)
             return told
 

@@ -32,6 +32,7 @@ _MOST_STEPS = 12
 _STEPS_FOR_TIES = 3
 _LOG_RATIOS = -24.0, 6.0  # their limits, against the usual patient who is struck at that time
 _LEAST_CHANCE = 1e-5
+_TINY = 1e-300
 
 Cells = NDArray[np.intp]
 
@@ -114,13 +115,21 @@ def _ratio(slopes: Floats, centred: Floats) -> Floats:
     return _ratios(centred, np.append(slopes, 0.0)[None, :, None])[0]
 
 
-def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, like: Hazard | None = None) -> Hazard:
+def as_effective(weights: Floats) -> Floats:
+    """Scaled to add up to their effective number of rows, against which a prior is weighed."""
+    return floats(weights * (total(weights) / np.maximum(total(np.square(weights)), _TINY)))
+
+
+def fit_hazard(
+    indices: Floats, last: Cells, struck: Mask, own: int, like: Hazard | None, weights: Floats
+) -> Hazard:
     """Cox models for grouped times, one for each piece of follow-up.
 
     Their slopes are drawn towards those for the whole of it, and those towards 1 on the `own` index alone.
     `last` is the last cell in which each patient is at risk, and `struck` marks those whose follow-up ended
     there by this cause. A fit that is `like` another has its centres, so that the two can be averaged.
     """
+    weights = as_effective(weights)
     centre = like.centre if like else total(indices) / max(len(last), 1)
     centred, pieces = _terms(indices, centre[:, None]), _PIECES[last.clip(0)]
 
@@ -133,24 +142,24 @@ def fit_hazard(indices: Floats, last: Cells, struck: Mask, own: int, like: Hazar
         if like
         else floats([mean_of(struck & (pieces == at)) for at in range(len(_PIECE_ENDS))])
     )
-    everyone = _RiskSets(centred - of_all[:, None], last, struck)
+    everyone = _RiskSets(centred - of_all[:, None], last, struck, weights)
     overall = everyone.fit(np.eye(len(centred))[own])
     slopes, jumps, crude = [], np.zeros(CELLS + 1), everyone.jumps(0 * overall)
     for (before, end), usual in zip(pairwise([-1, *_PIECE_ENDS]), of_struck, strict=True):
         entered = last > before
         terms = centred.compress(entered, axis=1) - usual[:, None]
-        sets = _RiskSets(terms, last[entered], (struck & (last <= end))[entered])
+        sets = _RiskSets(terms, last[entered], (struck & (last <= end))[entered], weights[entered])
         slopes.append(sets.fit(overall))
         jumps[before + 1 : end + 1] = sets.jumps(slopes[-1])[before + 1 : end + 1]
     # Past the last patient the hazard is unknown, and its mean so far is a better guess than none.
-    if (seen := int(last.max(initial=0))) and seen < CELLS:
+    if (seen := int(last[weights > 0].max(initial=0))) and seen < CELLS:
         slopes[_PIECES[seen] + 1 :] = [overall] * int((_PIECE_ENDS[:-1] >= seen).sum())
         moved = _limited(linalg.dot(floats(slopes), of_struck) - linalg.dot(overall, of_all))[
             _PIECES[seen + 1 :]
         ]
-        count = struck[last > 0].sum()
-        jumps[seen + 1 :] = moved * count / total(_ratio(overall, everyone.centred) * last)
-        crude[seen + 1 :] = count / last.sum()
+        count, lasted = total(weights * (struck & (last > 0))), weights * last
+        jumps[seen + 1 :] = moved * count / total(_ratio(overall, everyone.centred) * lasted)
+        crude[seen + 1 :] = count / total(lasted)
     return Hazard(centre, of_struck, floats(slopes), np.add.accumulate(jumps), np.add.accumulate(crude))
 
 
@@ -159,13 +168,14 @@ class _RiskSets:
     centred: Floats
     last: Cells
     struck: Mask
+    weights: Floats
 
     @cached_property
-    def counts(self) -> NDArray[np.intp]:
-        return np.bincount(self.last[self.struck], minlength=CELLS + 1)
+    def counts(self) -> Floats:
+        return floats(np.bincount(self.last, self.weights * self.struck, CELLS + 1))
 
-    def at_risk(self, weights: Floats) -> Floats:
-        return np.add.accumulate(np.bincount(self.last, weights, CELLS + 1)[::-1])[::-1]
+    def at_risk(self, values: Floats | float) -> Floats:
+        return np.add.accumulate(np.bincount(self.last, self.weights * values, CELLS + 1)[::-1])[::-1]
 
     def fit(self, prior: Floats) -> Floats:
         """Newton's method with Breslow's curvature, which is a little too large where times are tied."""
@@ -177,13 +187,14 @@ class _RiskSets:
             expected = ratio * np.add.accumulate(jumps)[self.last]
             in_last_cell = ratio[self.struck] * jumps[self.last[self.struck]]
             expected[self.struck] -= in_last_cell * (1 - share_lasted(in_last_cell))
-            exposed = np.maximum(self.at_risk(ratio), 1e-300)
+            exposed = np.maximum(self.at_risk(ratio), _TINY)
             means = np.array([self.at_risk(ratio * row) for row in centred]) / exposed
-            weighted = centred * (ratio * np.add.accumulate(self.counts / exposed)[self.last])
+            weighted = centred * (self.weights * ratio * np.add.accumulate(self.counts / exposed)[self.last])
             information = np.array([linalg.matvec(weighted, row) for row in centred]) - total(
                 self.counts * means[:, None] * means
             )
-            gradient = total(centred * (self.struck - expected)) - _PRIOR_PRECISION * (slopes - prior)
+            residuals = self.weights * (self.struck - expected)
+            gradient = total(centred * residuals) - _PRIOR_PRECISION * (slopes - prior)
             step = linalg.solve(information + _PRIOR_PRECISION * np.eye(len(prior)), gradient)
             slopes = slopes + step / max(1.0, 2 * float(np.abs(step).max()))
             if linalg.dot(step, gradient) < 1:  # within a standard error before this step
@@ -195,14 +206,14 @@ class _RiskSets:
 
     def _jumps(self, ratio: Floats) -> Floats:
         """Those who are struck last only part of their cell, so a day on which many are counts in full."""
-        patients = self.at_risk(np.ones(len(self.last)))
-        exposed = np.maximum(self.at_risk(ratio), 1e-300)
-        jumps = -log(np.maximum(1 - self.counts / np.maximum(patients, 1.0), 0.01)) * patients / exposed
+        patients = self.at_risk(1.0)
+        exposed = np.maximum(self.at_risk(ratio), _TINY)
+        jumps = -log(np.maximum(1 - self.counts / np.maximum(patients, _TINY), 0.01)) * patients / exposed
         cells = self.last[self.struck]
-        theirs = ratio[self.struck]
+        theirs, weights = ratio[self.struck], self.weights[self.struck]
         for _ in range(_STEPS_FOR_TIES):
-            unused = np.bincount(cells, theirs * (1 - share_lasted(theirs * jumps[cells])), CELLS + 1)
-            jumps = self.counts / np.maximum(exposed - unused, 1e-300)
+            unused = weights * theirs * (1 - share_lasted(theirs * jumps[cells]))
+            jumps = self.counts / np.maximum(exposed - np.bincount(cells, unused, CELLS + 1), _TINY)
         return jumps
 
 

@@ -19,7 +19,7 @@ from fedeffect.learner.interface import Fitted, SiteFit
 from fedeffect.learner.site.own_effects import OwnColumns, Regression, newton
 from fedeffect.learner.site.passes import Sample
 from fedeffect.messages.learner.models import Basis
-from fedeffect.scoring.totals.hazards import share_lasted
+from fedeffect.scoring.totals.hazards import as_effective, share_lasted
 from fedeffect.study.conditions import Mask
 from fedeffect.support import checkpoints
 from fedeffect.support.caching import cached_property
@@ -49,7 +49,9 @@ class LostCounts:
     baselines: Floats  # (arms, 3, days)
 
     @classmethod
-    def fit(cls, cohort: Cohort, outcome: int, basis: Basis, plain: Chances) -> "LostCounts | None":
+    def fit(
+        cls, cohort: Cohort, outcome: int, models: SiteFit, basis: Basis, plain: Chances
+    ) -> "LostCounts | None":
         """The mean of the pages' fits. It is None unless loss is what leaves that outcome blank."""
         if not _is_blank_if_lost(cohort.block(0, PAGE_ROWS, ()), outcome):
             return None
@@ -59,9 +61,12 @@ class LostCounts:
             counting, rows = cohort.block(start, stop, ()).counting(outcome), cohort.read(start, stop)
             assert counting is not None
             sample, indices = Sample.of_block(rows), _indices(plain(start, stop))
+            weights = models.of_rows(start, stop).stands_for
             for index, own in zip(indices, map(np.flatnonzero, (~rows.treated, rows.treated)), strict=True):
                 columns = OwnColumns.of(sample.with_codes(take(sample.codes, own)), basis, index[own] / 2)
-                fits.append(_fitted(_Spells.of(counting, own), columns, index[own]))
+                fits.append(
+                    _fitted(_Spells.of(counting, own, as_effective(weights[own])), columns, index[own])
+                )
         effects, baselines = (
             total(floats([each[::2], each[1::2]]), 1) * 2 / len(fits) for each in zip(*fits, strict=True)
         )
@@ -88,7 +93,7 @@ def main_weighting(
     """What gives the main outcome its chances of being recorded, if it counts records and has blanks."""
     if "observed" not in models.of_rows(0, 1).means:
         return None
-    loss = LostCounts.fit(cohort, 0, basis, lambda *rows: models.of_rows(*rows).means["observed"])
+    loss = LostCounts.fit(cohort, 0, models, basis, lambda *rows: models.of_rows(*rows).means["observed"])
 
     def weighted(start: int, stop: int, fitted: Fitted) -> Fitted:
         counting = cohort.block(start, stop, ()).counting(0)
@@ -125,12 +130,16 @@ class _Spells:
     end: Places
     lost: Mask
     days: int
+    weights: Floats
 
     @classmethod
-    def of(cls, counting: Counting, rows: Places | slice = slice(None)) -> "_Spells":
+    def of(
+        cls, counting: Counting, rows: Places | slice = slice(None), weights: Floats | float = 1.0
+    ) -> "_Spells":
         lost = counting.lost[rows]
         end = np.where(lost, counting.days[rows] + 1, counting.needed[rows]).astype(np.intp)
-        return cls(np.minimum(counting.first[rows], end).astype(np.intp), end, lost, counting.last_day)
+        turn = np.minimum(counting.first[rows], end).astype(np.intp)
+        return cls(turn, end, lost, counting.last_day, weights * np.ones(len(end)))
 
     def accrued(self, baselines: Floats) -> Floats:
         before, after, since = np.pad(np.add.accumulate(baselines, axis=1), ((0, 0), (1, 0)))
@@ -146,7 +155,7 @@ class _Spells:
         """A first record changes them only as far as the rows show that it sways loss."""
         lost, exposed = self._by_day(1.0), self._at_risk(ratios)
         either, weight = lost[_BEFORE] + lost[_AFTER], np.maximum(exposed[_BEFORE] + exposed[_AFTER], _TINY)
-        patients = np.maximum(total(self._at_risk(np.ones(len(ratios)))[:_SINCE], 0), 1.0)
+        patients = np.maximum(total(self._at_risk(np.ones(len(ratios)))[:_SINCE], 0), _TINY)
         daily = -log(np.maximum(1 - either / patients, _LEAST_CHANCE)) * patients / weight
         alike = self._solved(floats([daily, daily, 0 * daily]), ratios, exposed, is_swayed=False)
 
@@ -185,11 +194,12 @@ class _Spells:
 
     def _by_day(self, of_lost: Floats | float) -> Floats:
         days, applies = self._places
-        return floats([np.bincount(*each, self.days) for each in zip(days, of_lost * applies, strict=True)])
+        weighted = of_lost * applies * self.weights[self.lost]
+        return floats([np.bincount(*each, self.days) for each in zip(days, weighted, strict=True)])
 
-    def _at_risk(self, weights: Floats) -> Floats:
+    def _at_risk(self, ratios: Floats) -> Floats:
         before, either, since = (
-            np.add.accumulate(np.bincount(ends, weights, self.days + 1)[:0:-1])[::-1]
+            np.add.accumulate(np.bincount(ends, self.weights * ratios, self.days + 1)[:0:-1])[::-1]
             for ends in (self.turn, self.end, self.end - self.turn)
         )
         return floats([before, either - before, since])
@@ -203,7 +213,7 @@ def _fitted(spells: _Spells, columns: OwnColumns, index: Floats) -> tuple[Floats
     for _ in range(_REFITS if spells.lost.any() else 0):
         exposure = spells.exposure(spells.baselines(ratios), ratios)
         regression = Regression(
-            floats(spells.lost), floats(exposure > 0), "log", precisions, exposure=exposure
+            floats(spells.lost), spells.weights * (exposure > 0), "log", precisions, exposure=exposure
         )
         effects = np.append(0.0, newton(regression, columns, index).effects[1:])
         ratios = _ratios(index + columns.predict(effects[None])[0])
