@@ -13,3 +13,13 @@
 **The fix.** [The store gives out no barred record.](../bars-in-the-store.md) Each of these studies is also declined.
 
 **Tests:** `tests/site/omop/test_bars.py`. Its first adds barred records of nine kinds at random, and compares the registration, the summary and the cohort's hash.
+
+## Eras of records that are barred by their source code
+
+**Found by** a tester of this fix, with `condition_era_counts_barred_records.py`. An ATLAS condition era of a broad disorder found 590 patients, where 598 had records whose source code maps to HIV.
+
+**The cause.** An era has no source code, type or status, and only a drug era's barred products were looked for.
+
+**The fix.** A definition is declined if its era's concept has records that are barred by their codes, or if any type or status is barred. The refusal tells that somebody at the site has such a record, which belongs with K32.
+
+**Tests:** the case `ConditionEra` of `test_a_study_that_asks_for_them_is_declined_and_not_left_empty`, and `test_so_is_any_era_where_a_type_of_record_is_barred`.

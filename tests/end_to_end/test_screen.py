@@ -135,6 +135,7 @@ def test_one_approval_covers_a_screen_through_restarts_and_no_other_study(sites,
             eventually(lambda home=home: {len(each.held) for each in operator.held_series(home)} == {3, 1})
             shown = fedeffect("site", "held", "--home", home).stdout
             assert f"{screen.id}  (from " in shown and "3 studies" in shown and shown.count("Its study ") == 4
+            assert "'usual'" in shown  # in a treatment, and not only in a study's name
             fedeffect("site", "approve", screen.id, "--home", home)
         for name in (*network.names("coordinator"), network.names("site")[0]):
             network.kill(name)

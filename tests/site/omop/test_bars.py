@@ -39,6 +39,7 @@ OWN_COLUMNS = {
     "observation": "person_id observation_concept_id observation_date value_as_concept_id "
     "observation_source_concept_id",
     "condition_occurrence": cdm.COLUMNS["condition_occurrence"] + " condition_source_concept_id",
+    "condition_era": "person_id condition_concept_id condition_era_start_date condition_era_end_date",
     "drug_era": "person_id drug_concept_id drug_era_start_date drug_era_end_date",
 }
 
@@ -92,6 +93,7 @@ def hospital(folder, seed=None):
             (person, cdm.ULCER, -person, None, None, BOTH * (person < 30))
         )
         made.rows["drug_era"].append((person, cdm.TARGET, 0, 9))
+        made.rows["condition_era"] += [(person, cdm.NAIL, 0, 9), (person, cdm.ULCER, 0, 9)]
         if person % 4 == 0:
             made.rows["death"].append(
                 (person, 100 + 7 * person, cdm.BLEED if person % 8 else hidden(cdm.AIDS, OLD_HIV))
@@ -180,6 +182,7 @@ NEGATED = {
     "outcome",
     [
         defined("DrugEra", cdm.ASPIRIN, CodesetId=0),
+        defined("ConditionEra", cdm.NAIL, CodesetId=0),
         {"include": [HISTORY], "results": [OLD_HIV]},
         defined("Observation", HISTORY, CodesetId=0, ValueAsConcept=[{"CONCEPT_ID": OLD_HIV}]),
         {"include": [cdm.ADMISSION], "discharged_to": [OLD_PRISON]},
@@ -194,8 +197,16 @@ def test_a_study_that_asks_for_them_is_declined_and_not_left_empty(site, outcome
     assert raised.value.is_denied
 
 
-def test_the_eras_of_another_drug_can_be_read(site):
-    era = defined("DrugEra", cdm.TARGET, CodesetId=0)
+def test_so_is_any_era_where_a_type_of_record_is_barred(tmp_path, monkeypatch):
+    monkeypatch.setitem(cdm.DOMAINS, SELF_REPORT // 10, "Type Concept")
+    study = cdm.study(concepts={"bleed": defined("DrugEra", cdm.TARGET, CodesetId=0)})
+    with pytest.raises(Unusable, match="policy does not allow"):
+        cohort_of(hospital(tmp_path), study)
+
+
+@pytest.mark.parametrize(("kind", "concept"), [("DrugEra", cdm.TARGET), ("ConditionEra", cdm.ULCER)])
+def test_the_eras_of_another_concept_can_be_read(site, kind, concept):
+    era = defined(kind, concept, CodesetId=0)
     assert not cohort_of(site, cdm.study(concepts={"era": era}, covariates=["era"])).manifest.problems
 
 

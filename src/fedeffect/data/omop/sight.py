@@ -109,12 +109,12 @@ def domain_held(read: Read, held: Held) -> Domain | None:
     return domain if not read.concepts or {domain, None}.intersection(held[read.concepts]) else None
 
 
-def is_sought(read: Read, barred: Collection[int], eras: Collection[str], sight: Sight) -> bool:
+def is_sought(read: Read, barred: Collection[int], eras: Collection[tuple[str, str]], sight: Sight) -> bool:
     """Whether it asks for a barred concept that is not among its codeset's members.
 
-    `eras` are the codesets with a barred descendant.
+    `eras` are the tables and codesets whose eras may rest on barred records.
     """
-    if read.table == "drug_era" and read.concepts in eras:
+    if (read.table, read.concepts) in eras:
         return True
     reads_all = (
         not read.concepts and (domain := domain_of(read.table)) and {domain, None} & sight.barred_domains

@@ -90,7 +90,7 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
         places=design.places(design.unadjusted),
     )
     sight = _look(engine, tables, design, access)
-    barred, eras = {*tables.bars.concepts.tolist()}, _barred_eras(engine, tables, design, places)
+    barred, eras = {*tables.bars.concepts.tolist()}, _barred_eras(engine, tables, design, sight, places)
     expanded = engine.rows(
         """SELECT place, list(DISTINCT concept ORDER BY concept), list(domain)
         FROM members LEFT JOIN described USING (concept) GROUP BY place"""
@@ -186,19 +186,30 @@ def resolve(engine: Engine, tables: Tables, design: Design, access: Access) -> R
     )
 
 
-def _barred_eras(engine: Engine, tables: Tables, design: Design, places: Mapping[str, int]) -> set[str]:
-    """The codesets whose drug eras may rest on barred records, as an era stands for all of its products."""
-    readers = design.definitions.readers
-    names = {name for name, reads in readers.items() for read in reads if name and read.table == "drug_era"}
-    if not (names and tables.bars.listed):
-        return set()
-    members = f"FROM members WHERE place IN ({', '.join(map(str, design.places(names)))})"
-    lineage = tables.read(cdm.ANCESTOR, Among("ancestor", f"SELECT concept {members}"))
-    own, products = engine.arrays(
-        f"SELECT place, descendant FROM ({members}) JOIN {lineage} ON ancestor = concept"
-    ).values()
-    found = {*own[np.isin(products, tables.bars.concepts)].tolist()}
-    return {name for name in names if places[name] in found}
+def _barred_eras(
+    engine: Engine, tables: Tables, design: Design, sight: Sight, places: Mapping[str, int]
+) -> set[tuple[str, str]]:
+    """Each table of eras, with each codeset whose eras there may rest on barred records.
+
+    An era has no source code, type or status, and a drug's stands for all of its products.
+    """
+    found: set[tuple[str, str]] = set()
+    for domain in cdm.ERAS if tables.bars.listed else ():
+        table, readers = f"{domain}_era", design.definitions.readers
+        names = {name for name, reads in readers.items() for read in reads if read.table == table}
+        if sight.barred_domains & {"type concept", f"{domain} status"}:
+            found.update((table, name) for name in names)
+        elif names := names - {""}:
+            members = f"FROM members WHERE place IN ({', '.join(map(str, design.places(names)))})"
+            if domain == "drug":
+                lineage = tables.read(cdm.ANCESTOR, Among("ancestor", f"SELECT concept {members}"))
+                members = f"SELECT place, descendant FROM ({members}) JOIN {lineage} ON ancestor = concept"
+            own, concepts = engine.arrays(members).values()
+            _, stored, source, meant, _ = tables.meanings(cdm.EVENTS[domain])
+            barred = np.append(tables.bars.concepts, meant[tables.bars.take_out(stored, source, meant)])
+            hit = {*own[np.isin(concepts, barred)].tolist()}
+            found.update((table, name) for name in names if places[name] in hit)
+    return found
 
 
 def _destinations(engine: Engine, tables: Tables, design: Design) -> dict[str, list[int]]:
