@@ -100,7 +100,7 @@ def test_the_entry_stays_own_discharge_is_an_outcome_and_no_transfer(period, out
     )
     table = cdm.compiled(made, tmp_path, study)
     found = [cdm.values(table, person, "end", "days_to_end") for person in range(4)]
-    assert found == [(1, 9), (1, 7), (0, 365), (1, 1) if "grace_days" in period else (None, 365)]
+    assert found == [(1, 9), (1, 7), (0, 365), (1, 0.5) if "grace_days" in period else (None, 365)]
 
 
 def in_two_parts(made, folder, name, change):
