@@ -154,6 +154,15 @@ def test_an_outage_of_another_outcome_leaves_the_main_cohort_alone(tmp_path):
     assert [each.concept_set for each in table.provenance.doubts if each.could_matter] == ["dead"]
 
 
+@pytest.mark.parametrize(
+    "sets", [{"nail": [cdm.NAIL]}, {"nail": {"of": "any_nail"}, "any_nail": [cdm.NAIL]}], ids=["plain", "of"]
+)
+def test_another_outcome_hides_no_outage_from_the_main_one(tmp_path, sets):
+    database = busy(lambda concept, day: 1 if day < 1500 else 0.08)
+    table = cdm.compiled(database, tmp_path, cdm.study(secondary_outcomes=["nail"], concepts=sets))
+    assert followed(table, database)[1].max() == pytest.approx(1499, abs=15)
+
+
 def test_a_feed_that_was_added_later_costs_no_patient_and_counts_as_lacking(tmp_path):
     database = busy(lambda concept, day: concept != cdm.SCAN or day > 1500, others=[(cdm.SCAN, 8)])
     table = cdm.compiled(database, tmp_path)

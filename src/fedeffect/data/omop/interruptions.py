@@ -8,6 +8,7 @@ import numpy as np
 from fedeffect.data.omop import cdm
 from fedeffect.data.omop.engine import Engine
 from fedeffect.data.omop.manifest import Access
+from fedeffect.data.omop.matches import in_sets
 from fedeffect.data.omop.outages import LEAST_DAYS, Outage, Witnesses, find_outages
 from fedeffect.data.omop.tables import Tables
 from fedeffect.data.omop.vocabulary import Resolved
@@ -38,15 +39,21 @@ def note_outages(
     after = _tables_of(design, resolved, [main, *design.censoring, *(design.arms if follows_arms else ())])
     if design.from_discharge:
         after.add(cdm.EVENTS["visit"].name)
+    own = _sets_of_the_main_study(design)
     idle = {*others, *(design.index.excluded_covariates or ())} - {main, *design.arms}
-    before = _tables_of(design, resolved, {*design.named} - idle) - {cdm.DEATH.name}
+    before = _tables_of(design, resolved, own.intersection(design.named) - idle) - {cdm.DEATH.name}
     history = {cdm.EVENTS[domain].name: domain for domain in access.domains}
     of_others = {name: _tables_of(design, resolved, [name]) - after for name in others}
-    [studied] = engine.arrays("SELECT concept FROM members").values()
+    [studied] = engine.arrays(f"SELECT concept FROM members WHERE {in_sets(design, own)}").values()
+    [of_any] = engine.arrays("SELECT concept FROM members").values()
     left = Interruptions({name: [] for name in others}, set())
     for table in (
         each for each in cdm.TABLES if each.name in before.union(after, history, *of_others.values())
     ):
+        if names := [name for name in others if table.name in of_others[name]]:
+            gaps = find_outages(tables, table, witnesses, of_any)
+            for name in names:
+                left.gaps[name] += gaps
         for outage in find_outages(tables, table, witnesses, studied):
             hidden = _share_with_hidden_past(outage, witnesses)
             hides_past = hidden > 0 and table.name in before
@@ -60,9 +67,17 @@ def note_outages(
             )
             if hides_past or ends_follow_up:
                 engine.run(f"INSERT INTO outages VALUES {(*outage, int(hides_past), int(ends_follow_up))}")
-            for name in (name for name in others if table.name in of_others[name]):
-                left.gaps[name].append(outage)
     return left
+
+
+def _sets_of_the_main_study(design: Design) -> set[str]:
+    """All but those that only further outcomes read."""
+    main, *others = design.outcomes
+    earlier = (
+        each.concepts for name, each in design.lookbacks.items() if name not in (design.measures or ())
+    )
+    rest = {*design.named} - design.with_settings(others)
+    return design.with_settings({main, *design.arms, *design.censoring, *earlier, *rest})
 
 
 def _tables_of(design: Design, resolved: Resolved, names: Iterable[str]) -> set[str]:
