@@ -5,7 +5,15 @@ import random
 import pytest
 
 from tests.data.omop import records as cdm
-from tests.data.omop.stay_worlds import SETS, WARD, atlas_visits, entry_study, visiting, with_visit_kinds
+from tests.data.omop.stay_worlds import (
+    EMERGENCY,
+    SETS,
+    WARD,
+    atlas_visits,
+    entry_study,
+    visiting,
+    with_visit_kinds,
+)
 
 EXPORT = 3000
 
@@ -54,6 +62,20 @@ def test_loss_at_discharge_is_doubted_only_if_a_return_prevents_it(tmp_path):
         "admission",
         lambda draw, visits: draw.choice([visits[0][2], EXPORT, EXPORT]) if len(visits) == 1 else EXPORT,
     )
+
+
+@pytest.mark.parametrize(("leaving", "is_left_out"), [(0.15, False), (0.6, True)])
+def test_short_periods_are_weighed_by_the_follow_up_that_they_cut(tmp_path, leaving, is_left_out):
+    """Patients come to a clinic each week, and some leave for good within the 30 days."""
+
+    def change(draw, visits):
+        left, weeks = visits[0][2], draw.randint(1, 4) if draw.random() < leaving else draw.randint(6, 9)
+        visits[1:] = [[EMERGENCY, left + 7 * week, left + 7 * week] for week in range(1, weeks + 1)]
+        return visits[-1][2]
+
+    doubts = doubted(tmp_path, "admission", change)
+    assert {each.reason for each in doubts} == {"short periods"}
+    assert any(not each.only_warns for each in doubts) == is_left_out
 
 
 def test_from_entry_short_periods_cost_only_the_readmission(tmp_path):

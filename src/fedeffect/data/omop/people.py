@@ -58,28 +58,33 @@ def count_short_periods(
 ) -> Iterator[Count]:
     """If periods end with the last visit, those who are not readmitted are the ones who are censored.
 
+    Each left at some time after that visit, so counts for half the share of her follow-up that was cut.
     Loss at discharge may be by chance. So no more count than came back and left observation with a visit.
     """
     if not (design.from_discharge or design.nexts) or "visit" not in resolved.filled:
         return
     visits = tables.read(cdm.EVENTS["visit"], EXPOSED, fields=["person", "day", "last_day"])
-    [(patients, lost, returned)] = engine.rows(
-        f"""SELECT count(DISTINCT person),
-            count(DISTINCT person) FILTER (is_cut AND last_day < day0 + origin + $horizon),
-            count(DISTINCT person) FILTER (is_cut AND latest > coalesce(discharged, day0))
-        FROM (
+    [(patients, days_cut, returned)] = engine.rows(
+        f"""WITH followed AS (
             SELECT *, last_day = ended AND last_day NOT IN ({_END_OF_DATA})
                 AND person NOT IN (SELECT person FROM deaths WHERE person NOTNULL) AS is_cut
             FROM cohort JOIN observed USING (person) LEFT JOIN discharges USING (person, day0) LEFT JOIN (
                 SELECT person, max(day) AS latest, max(greatest(day, last_day)) AS ended FROM {visits}
                 GROUP BY person
             ) USING (person) WHERE day0 BETWEEN first_day AND last_day
+        )
+        SELECT count(*), coalesce(sum(least(days_cut, $horizon)) FILTER (days_cut > 0), 0),
+            count(*) FILTER (has_returned)
+        FROM (
+            SELECT max(day0 + origin + $horizon - last_day) FILTER (is_cut) AS days_cut,
+                bool_or(is_cut AND latest > coalesce(discharged, day0)) AS has_returned
+            FROM followed GROUP BY person
         )""",
         horizon=design.horizon,
     )
     engine.run(f"DROP TABLE {visits}")
     for name in [None] if design.from_discharge else design.nexts:
-        yield Count("short periods", name, min(lost, returned), patients)
+        yield Count("short periods", name, min(days_cut / (2 * design.horizon), returned), patients)
 
 
 def _one_each(design: Design, order: str) -> str:
