@@ -38,10 +38,12 @@ driver is known to have changed it. The tests reach that path by hiding PostgreS
 
 ## Wrong guesses
 
+- A folder to spill to was not enough. With one thread, a `GROUP BY` of 12 million groups passed at 170, 200 and 300 MiB, and failed at
+  140 and 247. With three it passed at all that were tried. They are all declared external, so only the caller's thread works.
 - `BEGIN` and then `SET TRANSACTION` works by ADBC. psqlODBC wraps each statement in a savepoint, so the isolation must be part of `BEGIN`.
 - Arrow's reader loses ADBC's SQLSTATE, which decides whether a message may be logged. Short results go through the cursor.
 - DuckDB has no `catalogue.information_schema`.
-- The merger was to make the code smaller. The four readers had 25.6 kB, and these have about 33: SQLite, ODBC's cursor, cancelling and the
+- The merger was to make the code smaller. The four readers had 25.6 kB, and these have about 34: SQLite, ODBC's cursor, cancelling and the
   generic path's types are new.
 
 ## Left

@@ -115,7 +115,8 @@ def _duckdb(source: Source, room: Room, stack: ExitStack) -> Connection:
     import duckdb
 
     settings: dict[str, Any] = {
-        "threads": 1,
+        "threads": 3,  # with fewer, a GROUP BY grows a table that it cannot spill
+        "external_threads": 3,  # so that only the caller works
         "memory_limit": f"{room.memory_mb}MiB",
         "temp_directory": str(room.spill or ""),
         "max_temp_directory_size": f"{room.disk_mb}MiB",
