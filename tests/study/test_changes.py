@@ -294,6 +294,8 @@ STROKE = {
         ("bleed", "to_bleed"),
         ("embolism", "to_stroke"),
         ("stroke AND severe", "to_stroke"),
+        ("stroke AND (severe OR died)", "to_stroke"),
+        ("died AND NOT stroke", "to_death"),
     ],
 )
 def test_an_event_that_becomes_the_outcome_brings_the_time_that_the_study_gives_it(outcome, time):
@@ -301,7 +303,7 @@ def test_an_event_that_becomes_the_outcome_brings_the_time_that_the_study_gives_
     assert member.study.follow_up.time == time
 
 
-@pytest.mark.parametrize("outcome", ["fracture", "wart", "died"])
+@pytest.mark.parametrize("outcome", ["fracture", "wart", "died", "stroke OR bleed", "fall AND NOT stroke"])
 def test_an_event_with_no_time_of_its_own_is_not_dated_by_the_main_one(outcome):
     follow_up = {key: value for key, value in STROKE["follow_up"].items() if key != "competing_time"}
     base, section = STROKE | {"follow_up": follow_up}, {"outcome": outcome, "negative_controls": []}

@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec import Struct, inspect
 
+from fedeffect.study.conditions import All, Condition, Not
 from fedeffect.study.grammar import as_term, folded_condition, parse_condition
 from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import SiteChoice, Study, StudyError
@@ -100,10 +101,18 @@ def _time_of(base: Document, event: str) -> str | None:
 
 
 def _is_kind_of(event: str, other: str) -> bool:
-    """Whether the two conditions read a column in common."""
-    return not {*map(fold, parse_condition(event).columns())}.isdisjoint(
-        map(fold, parse_condition(other).columns())
-    )
+    """Whether each way of having the event reads a column of the other, and not so as to deny it."""
+    theirs = parse_condition(other)
+    columns, denials = {*map(fold, theirs.columns())}, {*theirs.signed_tests(False)}
+
+    def reads_it(condition: Condition, sign: bool) -> bool:
+        if isinstance(condition, Not):
+            return reads_it(condition.operand, not sign)
+        if isinstance(condition, All):  # under a NOT, it is an OR
+            return (any if sign else all)(reads_it(operand, sign) for operand in condition.operands)
+        return (condition, sign) not in denials and not columns.isdisjoint(map(fold, condition.columns()))
+
+    return reads_it(parse_condition(event), True)
 
 
 def _check_is_timed(base: Document, changes: Document) -> None:

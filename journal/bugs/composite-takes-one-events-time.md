@@ -1,0 +1,13 @@
+# A composite outcome of a series took the time of one of its events
+
+**Found by** a tester, with `composite_borrows_one_events_time`. It is in 0.7.0, and the [first fix](series-outcome-takes-anothers-time.md) left it.
+
+**How it showed.** Beside a study of stroke, `[outcomes.either]` with `outcome = "stroke OR bleed"` dated each bleed by the stroke's column, which for most is the end of follow-up. Nothing warned of it.
+
+**Cause.** An event counted as a kind of another if the two read any column in common.
+
+**Fix.** Every branch of an OR must read such a column, and a test that denies the other event does not count. Otherwise the series is refused until it gives `follow_up.time`.
+
+**Left.** Two events that share only a qualifier, as `stroke AND severe` and `bleed AND severe` do, still pass for one kind. Nothing in a study says which of the columns is the event.
+
+**Test.** `test_an_event_with_no_time_of_its_own_is_not_dated_by_the_main_one`.
