@@ -6,6 +6,7 @@ import pytest
 from benchmarks.accuracy.designs import tables
 from tests.worlds.histories import NEVER, STROKE, Patients, estimate_of
 from tests.worlds.hospitals import errors
+from tests.worlds.wards import known
 
 STUDY = {
     "concepts": {"admission": [tables.ADMISSION], "drug": [tables.TARGET], "stroke": [STROKE]},
@@ -38,3 +39,10 @@ def test_loss_within_the_period_moves_no_risk(tmp_path, document, lost_on):
     for each, truth in zip((found, *found.secondary_outcomes.values()), truths, strict=True):
         for arm in each.arms.treated, each.arms.control:
             assert errors(arm.outcome, truth) < 3.5 and abs(arm.outcome.estimate - truth) < 0.03
+
+
+@known("W131")
+def test_deaths_and_loss_that_both_strategies_share_are_not_said_to_differ(tmp_path):
+    found = estimate_of(MEASURED, [hospital(np.random.default_rng(0), 0)], tmp_path)
+    verdicts = {each.name: each.verdict for each in found.diagnostics}
+    assert (verdicts["deaths"], verdicts["differential_loss"]) == ("pass", "pass")
