@@ -294,3 +294,22 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | [outside-cases-of-0.7.0](outside-cases-of-0.7.0.md) | Which outside cases and which goals for records and designs hold in 0.7.0? |
 | [a-slow-sites-work](a-slow-sites-work.md) | What did the real hours wait for, why did the budget's check grow, and are its sit-outs real? |
 | [the-budgets-memory](the-budgets-memory.md) | Why did a large site decline studies that fitted, and a small one slow a screen? |
+
+## Mending 0.7.0
+
+| Entry | Subject |
+|---|---|
+| [bars-in-the-store](bars-in-the-store.md) | Bars are applied where the store gives out records |
+| [database-reader](database-reader.md) | One reader for every database |
+| [declarations-travel-with-the-table](declarations-travel-with-the-table.md) | Declarations travel with the table |
+| [earlier-treatment](earlier-treatment.md) | Earlier use of an entry's treatment |
+| [many-codes](many-codes.md) | A covariate with many codes |
+| [measures-are-followed](measures-are-followed.md) | Measures are followed |
+| [one-type-for-a-figure](one-type-for-a-figure.md) | One type for a figure |
+| [outcomes-apart](outcomes-apart.md) | Outcomes apart |
+| [precision-of-sums](precision-of-sums.md) | How finely is a patient's term rounded? |
+| [shares-of-a-figure](shares-of-a-figure.md) | Each site's share of each figure |
+| [source-state](source-state.md) | One state for a source |
+| [stays-of-the-patient](stays-of-the-patient.md) | Stays are a fact about the patient |
+| [stopping-any-study](stopping-any-study.md) | Stopping any study's work |
+| [unknown-is-not-zero](unknown-is-not-zero.md) | Unknown is not zero |

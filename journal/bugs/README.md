@@ -1081,3 +1081,131 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [raised-noise-miscounts-rows](raised-noise-miscounts-rows.md) | A site that raised its noise misstated its rows |
 | [stand-in-refusal-is-recovered](stand-in-refusal-is-recovered.md) | A site that rejoined said that it had lost its record |
 | [sitting-out-is-charged-on-recovery](sitting-out-is-charged-on-recovery.md) | A site that lost its record was charged for sitting out |
+
+## Bugs of 0.7.0, and of its fixes
+
+| Entry | Bug |
+|---|---|
+| [absent-secondary-column-blocks-the-study](absent-secondary-column-blocks-the-study.md) | A study waited for the only hospital that recorded a secondary outcome |
+| [approved-is-not-what-was-shown](approved-is-not-what-was-shown.md) | What was approved was not what was shown |
+| [atlas-sets-skipped-the-account](atlas-sets-skipped-the-account.md) | ATLAS definitions skipped the account of values and visits |
+| [bare-errors-in-the-client](bare-errors-in-the-client.md) | Two calls of the Python client raised bare errors |
+| [barred-records-were-read](barred-records-were-read.md) | Barred records were read |
+| [bias-check-passes-confounded-strata](bias-check-passes-confounded-strata.md) | The check of bias passed a study whose interval had moved by seven standard errors |
+| [blanks-in-a-rare-arm](blanks-in-a-rare-arm.md) | Blanks in a rare arm were hardly weighted for |
+| [calibration-forgets-the-imbalance](calibration-forgets-the-imbalance.md) | Calibration centred a moved interval on its estimate again |
+| [cancelled-studies-jam-a-site](cancelled-studies-jam-a-site.md) | Cancelled studies kept a site's threads, and large definitions could not be run |
+| [censoring-at-discharge-inflated-deaths](censoring-at-discharge-inflated-deaths.md) | Censoring at discharge inflated deaths in hospital |
+| [censoring-read-the-future](censoring-read-the-future.md) | Censoring read the future |
+| [census-of-unfitted-models](census-of-unfitted-models.md) | A study whose fits were all lost failed with a KeyError |
+| [cohort-over-the-disk-limit](cohort-over-the-disk-limit.md) | A cohort that passed `disk_mb` was compiled for ever |
+| [composite-takes-one-events-time](composite-takes-one-events-time.md) | A composite outcome of a series took the time of one of its events |
+| [contrast-shrinks-the-allowance](contrast-shrinks-the-allowance.md) | A large subgroup's contrast magnified the bias, and not its allowance |
+| [control-confounds-the-main-outcome](control-confounds-the-main-outcome.md) | Adding a negative control confounded the main outcome |
+| [copies-count-by-rows](copies-count-by-rows.md) | Copies widened every figure by their share of the rows |
+| [copies-of-a-set-read-one-patient](copies-of-a-set-read-one-patient.md) | Copies of a set, and copies of a design, averaged the noise away |
+| [curve-collapses-near-certainty](curve-collapses-near-certainty.md) | A curve's interval collapsed once nearly everyone had had the event |
+| [curves-ignore-large-clusters](curves-ignore-large-clusters.md) | A level with large clusters gets too narrow a curve |
+| [dated-second-export](dated-second-export.md) | A second export doubled the rows |
+| [day-0-records-foretell-a-start](day-0-records-foretell-a-start.md) | Records that came with an outcome on day 0 foretold a start (J5) |
+| [dead-export-passed-for-renamed](dead-export-passed-for-renamed.md) | A dead export passed for a renamed one |
+| [delta-failed-checksums](delta-failed-checksums.md) | A Delta table's damaged page was read as data |
+| [drivers-misread-postgres-types](drivers-misread-postgres-types.md) | ADBC and ODBC misread PostgreSQL's types |
+| [dry-run-leaves-out-the-largest-hospital](dry-run-leaves-out-the-largest-hospital.md) | A dry run left out the largest hospital as a straggler |
+| [duckdb-days-in-utc](duckdb-days-in-utc.md) | A DuckDB query took days in UTC |
+| [duckdb-file-named-as-its-schema](duckdb-file-named-as-its-schema.md) | `cdm.duckdb` could not have a schema `cdm` |
+| [duckdb-fixed-memory](duckdb-fixed-memory.md) | A DuckDB query had 256 MiB, whatever the policy |
+| [duckdb-log-behind-a-link](duckdb-log-behind-a-link.md) | A change to a linked DuckDB file went unseen |
+| [earlier-treatment-was-ignored](earlier-treatment-was-ignored.md) | An entry study ignored earlier use of its treatment |
+| [early-sites-declarations-are-dropped](early-sites-declarations-are-dropped.md) | A hospital that upgraded before the coordinators lost its declarations |
+| [ends-of-stays-and-periods-were-trusted](ends-of-stays-and-periods-were-trusted.md) | Stays that the export closed, and periods that end at the last visit, were trusted |
+| [entry-event-was-its-own-discharge](entry-event-was-its-own-discharge.md) | A diagnosis, or a refined visit, was its own discharge |
+| [equal-hospitals-averages-bias-away](equal-hospitals-averages-bias-away.md) | The mean over hospitals took a shared allowance for independent errors |
+| [export-under-way-ended-node](export-under-way-ended-node.md) | An export that was under way ended the node |
+| [failed-refresh-never-told-studies](failed-refresh-never-told-studies.md) | A failed refresh never reached the studies |
+| [few-flags-look-like-copies](few-flags-look-like-copies.md) | Tables of a few flags were taken for copies |
+| [filler-beside-a-named-few](filler-beside-a-named-few.md) | A filler of ones passed when noise named the few true zeros |
+| [formulas-quantiles](formulas-quantiles.md) | A formula's quantiles showed one patient |
+| [further-outcome-changed-the-outages](further-outcome-changed-the-outages.md) | A secondary outcome changed which outages were found |
+| [further-time-selects-at-a-landmark](further-time-selects-at-a-landmark.md) | A further outcome's time chose its patients at a landmark |
+| [grace-loses-early-secondary-events](grace-loses-early-secondary-events.md) | A grace period lost a secondary outcome's early events |
+| [grace-weights-compound](grace-weights-compound.md) | The weights of a long grace period compounded |
+| [held-site-answers-about-one-patient](held-site-answers-about-one-patient.md) | A site that had approved nothing told of one patient |
+| [key-is-refused-after-upgrade](key-is-refused-after-upgrade.md) | A key of 0.6.0 got 409 after the upgrade |
+| [landmark-adjusts-for-an-early-effect](landmark-adjusts-for-an-early-effect.md) | With a landmark, further outcomes were adjusted for an effect of the drug |
+| [landmark-selects-by-stop-time](landmark-selects-by-stop-time.md) | With a landmark, a column for follow-up chose the cohort |
+| [late-refills-decided-the-baseline](late-refills-decided-the-baseline.md) | A later refill decided an arm, the cohort or a covariate |
+| [late-site-gets-task-of-old-plan](late-site-gets-task-of-old-plan.md) | A late hospital was handed a replaced plan's task for ever |
+| [like-sites-match-the-same-controls](like-sites-match-the-same-controls.md) | Hospitals with no identifiers all matched the same controls |
+| [loading-counts-barred-records](loading-counts-barred-records.md) | Figures of loading count barred records (K32, open) |
+| [lone-site-is-said-to-differ](lone-site-is-said-to-differ.md) | A study of one hospital warned that the sites' effects differ |
+| [long-number-freezes-coordinators](long-number-freezes-coordinators.md) | A long number froze every coordinator |
+| [loss-after-the-main-outcome](loss-after-the-main-outcome.md) | Loss after the main outcome was not weighted for by the history |
+| [loss-in-a-grace-period-biased-risks](loss-in-a-grace-period-biased-risks.md) | Loss within a grace period biased the risks, and the effect |
+| [many-codes](many-codes.md) | A covariate with many codes added a bias, and did not correct loss |
+| [matched-subgroup-stays-confounded](matched-subgroup-stays-confounded.md) | A matched subgroup kept the whole cohort's matches |
+| [matching-fails-the-coverage-rule](matching-fails-the-coverage-rule.md) | The coverage rule set matched rows against whole cohorts |
+| [matching-misses-own-wards](matching-misses-own-wards.md) | Matching and strata missed each hospital's own prescribing (W90) |
+| [max-age-ignored-for-one-file](max-age-ignored-for-one-file.md) | `max_age_hours` was ignored for one file |
+| [measure-keeps-the-dead-of-day-0](measure-keeps-the-dead-of-day-0.md) | A measure kept those who died on a landmark of day 0 |
+| [measures-lost-with-their-events](measures-lost-with-their-events.md) | A measure that counts records was biased by loss |
+| [memory-grows-with-size](memory-grows-with-size.md) | Designs whose memory or disk grows with a site's size (open) |
+| [merged-late-site-skips-misfit-check](merged-late-site-skips-misfit-check.md) | A late site entered a version with no check of its plan |
+| [missing-code-with-decimals](missing-code-with-decimals.md) | An OMOP code for a blank was a value if it had decimals |
+| [missing-measure-ignores-the-history](missing-measure-ignores-the-history.md) | The history did not say who lacked a measure |
+| [new-disks-in-turn-lose-envelopes](new-disks-in-turn-lose-envelopes.md) | A new disk for each coordinator in turn lost a published study's envelopes |
+| [new-plan-strands-the-queue](new-plan-strands-the-queue.md) | A new plan took the last place in the queue and never handed it on |
+| [new-plan-waits-for-a-site-in-no-version](new-plan-waits-for-a-site-in-no-version.md) | A new plan waited for an offline site that was in no version |
+| [newcomer-stands-in-for-a-lost-site](newcomer-stands-in-for-a-lost-site.md) | A restore took a newcomer for the hospital that it had lost |
+| [noise-hides-a-left-joined-flag](noise-hides-a-left-joined-flag.md) | Noise hid a left-joined flag, so an absent site's cohort was bounded far too low |
+| [odbc-holds-the-whole-table](odbc-holds-the-whole-table.md) | By ODBC, memory grew with the table |
+| [odbc-misses-materialized-views](odbc-misses-materialized-views.md) | By ODBC, a materialized view counted as absent |
+| [old-refresh-fault-dropped-site](old-refresh-fault-dropped-site.md) | A mended fault dropped the site from later studies |
+| [old-registration-hides-a-cohort](old-registration-hides-a-cohort.md) | An earlier release's counts of concepts bounded a cohort too low |
+| [old-witnesses-hide-a-lost-site](old-witnesses-hide-a-lost-site.md) | Sites of an earlier release seemed to prove that no site was lost |
+| [older-atlas-exports-were-refused](older-atlas-exports-were-refused.md) | Older ATLAS exports were refused, and two keys did nothing |
+| [oldest-pyarrow](oldest-pyarrow.md) | The README's study failed with the lowest pyarrow |
+| [one-character-hides-held-studies](one-character-hides-held-studies.md) | One character in a title hid every held study |
+| [outcomes-moved-the-entry-stay](outcomes-moved-the-entry-stay.md) | One outcome moved the entry stay, or let transfers count in another |
+| [parsers-outgrow-their-text](parsers-outgrow-their-text.md) | Small studies that took a coordinator minutes to read |
+| [proxy-blank-in-one-arm](proxy-blank-in-one-arm.md) | An outcome proxy that one arm seldom had biased the effect |
+| [proxy-read-the-outcome](proxy-read-the-outcome.md) | A proxy read the outcome, and a `next` set in a cohort read nothing |
+| [recalled-summary-still-leaves](recalled-summary-still-leaves.md) | A summary went on leaving after a withdrawal |
+| [refusal-of-old-plan-stands](refusal-of-old-plan-stands.md) | A site that restarted during the plan made for it was left out for good |
+| [refused-export-was-studied](refused-export-was-studied.md) | A refused export was studied |
+| [rejection-is-logged-as-a-lost-record](rejection-is-logged-as-a-lost-record.md) | A rejection came back as a refusal that the site had never sent |
+| [rejoined-hospital-vanishes-in-a-restore](rejoined-hospital-vanishes-in-a-restore.md) | A restore dropped an offline hospital that had come back since the backup |
+| [restart-gives-the-whole-backlog-a-place](restart-gives-the-whole-backlog-a-place.md) | After a restart the whole backlog ran at once |
+| [restore-shrinks-a-grown-hospital](restore-shrinks-a-grown-hospital.md) | After a restore, a hospital counted at the size that it had in the backup |
+| [restricted-mean-takes-the-horizons-allowance](restricted-mean-takes-the-horizons-allowance.md) | The curves allowed only for the bias at the horizon |
+| [reversed-secondary-outcome](reversed-secondary-outcome.md) | A hospital that reversed a secondary outcome stayed in it, unnamed |
+| [rounding-doubles-rare-risks](rounding-doubles-rare-risks.md) | Rounding doubled the risk of a rare outcome in a large, light arm |
+| [rows-ordered-by-their-outcome](rows-ordered-by-their-outcome.md) | Rows with no identifier were ordered by their own treatment and outcome |
+| [sampled-stays-lowered-readmission](sampled-stays-lowered-readmission.md) | A sample of a patient's stays lowered the risk of readmission |
+| [scales-read-one-patient](scales-read-one-patient.md) | Two lookbacks' scales showed the one patient between them |
+| [second-authority-hides-a-hospital](second-authority-hides-a-hospital.md) | `network confirm` went on without a hospital that the witnesses knew of |
+| [second-check-undid-draft](second-check-undid-draft.md) | A second check undid a corrected draft |
+| [second-plan-spends-the-budget-again](second-plan-spends-the-budget-again.md) | A second plan spends the budget again, and a hospital then sits out (K33, open) |
+| [secondary-outcome-hides-no-overlap](secondary-outcome-hides-no-overlap.md) | A secondary outcome ignored a lack of overlap in its own patients |
+| [secondary-rests-on-lacking-sites](secondary-rests-on-lacking-sites.md) | An outcome that only a lacking hospital records was far off, unremarked |
+| [series-outcome-takes-anothers-time](series-outcome-takes-anothers-time.md) | An outcome of a series took another event's time |
+| [seven-coordinators-lose-the-fits](seven-coordinators-lose-the-fits.md) | With seven coordinators, a large sealed summary was refused |
+| [short-withdrawals-use-up-the-plans](short-withdrawals-use-up-the-plans.md) | Short withdrawals failed a study, as if no plan could suit it |
+| [small-strata-narrow-the-interval](small-strata-narrow-the-interval.md) | Strata that lacked an arm made intervals too narrow |
+| [sqlite-typed-by-its-first-rows](sqlite-typed-by-its-first-rows.md) | SQLite's columns were typed by their first rows |
+| [standby-refused-a-covered-study](standby-refused-a-covered-study.md) | A standby refused a study that the first machine held |
+| [stated-date-on-wrong-rows](stated-date-on-wrong-rows.md) | A stated extract date went to the wrong rows |
+| [stopped-network-raises-no-alert](stopped-network-raises-no-alert.md) | A network that old disks had stopped looked ready to Prometheus |
+| [strata-leave-hospital-ratios-confounded](strata-leave-hospital-ratios-confounded.md) | A hospital's ratios ignored the imbalance that strata leave |
+| [subgroup-at-a-lacking-site](subgroup-at-a-lacking-site.md) | A subgroup at a hospital that lacks a confounder got the network's small allowance |
+| [subgroup-confounds-a-secondary-outcome](subgroup-confounds-a-secondary-outcome.md) | A subgroup's confounding was allowed for in the main outcome alone |
+| [threshold-on-a-ratio](threshold-on-a-ratio.md) | A threshold on a ratio stays in the estimate (open, W116) |
+| [untimed-outcome-strips-times](untimed-outcome-strips-times.md) | An outcome that is not timed stripped the other events of their times |
+| [untrue-words](untrue-words.md) | Reports and heat maps that say something untrue (open) |
+| [upgraded-study-skips-declarations](upgraded-study-skips-declarations.md) | A study that was pending at an upgrade ignored every declaration |
+| [vocabulary-part-skipped](vocabulary-part-skipped.md) | A refresh skipped a part of the vocabulary |
+| [waiting-study-keeps-an-old-unit](waiting-study-keeps-an-old-unit.md) | A waiting study read a hospital's new table in its old unit |
+| [warehouse-read-for-ever](warehouse-read-for-ever.md) | An edit made a site read its warehouse for ever |
+| [washout-kept-patients-on-the-drug](washout-kept-patients-on-the-drug.md) | Leaving out recent users brought back those who were still on the drug |
+| [whole-network-counts-rows](whole-network-counts-rows.md) | The range for the whole network counted an absent hospital by its rows |
+| [zero-for-never-stopped](zero-for-never-stopped.md) | A 0 for "never stopped" hid every event |
