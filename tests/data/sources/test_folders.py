@@ -298,3 +298,28 @@ def test_a_second_export_is_known_whatever_its_files_are_named(tmp_path, name, p
             rows[at::count].to_parquet(file, index=False)
     with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
         assert snapshot_of(tmp_path / "t").rows > 5900
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+@pytest.mark.parametrize("kind", ["datetime64[us]", str])
+def test_patients_who_return_each_year_are_no_second_export(tmp_path, kind, is_repeat):
+    patients = pd.DataFrame(np.random.default_rng(0).integers(0, 90, (4000, 3))).add_prefix("lab_")
+    (tmp_path / "t").mkdir()
+    for year in (2024, 2025):
+        days = np.datetime64(f"{2024 if is_repeat else year}-01-01") + np.arange(4000) % 365
+        loaded = np.datetime64(f"{year + 1}-01-01T23:30") + np.arange(4000).astype("timedelta64[s]")
+        rows = patients.assign(admitted=days.astype(kind), loaded=loaded)
+        rows.to_parquet(tmp_path / f"t/{year}.parquet", index=False)
+    with pytest.raises(TableError, match="exported twice") if is_repeat else nullcontext():
+        assert snapshot_of(tmp_path / "t").rows == 8000
+
+
+@pytest.mark.xfail(strict=True, raises=TableError, reason="R23: parts of like counts pass for two exports")
+def test_a_sorted_table_that_was_dealt_into_parts_is_no_second_export(tmp_path):
+    chance = np.random.default_rng(0)
+    rows = pd.DataFrame({"age": chance.integers(18, 95, 20_000), "fell": chance.integers(0, 2, 20_000)})
+    rows = rows.sort_values(["age", "fell"]).assign(patient_id=chance.permutation(20_000))
+    (tmp_path / "t").mkdir()
+    for at in range(4):
+        rows[at::4].to_parquet(tmp_path / f"t/{at}.parquet", index=False)
+    assert snapshot_of(tmp_path / "t").rows == 20_000

@@ -17,6 +17,7 @@ from fedeffect.study.keys import text_hashes
 
 _ROWS, _COLUMNS = 1 << 16, 16  # that are held at once
 _LEAST_SHARED = 40  # different rows
+_LONGEST_EXPORT = 3  # different days
 
 _Run = Sequence[Path]
 
@@ -25,7 +26,7 @@ def is_repeated(runs: Sequence[_Run]) -> bool:
     """Whether later runs of Parquet files have far more rows of earlier ones than other patients would.
 
     One export may be any number of runs. The rows' order does not count, nor does a column in which the two
-    halves, or else the first run and the last, share no value, such as a date of export.
+    halves, or else the first run and the last, share no value, such as a date of export. Dates of care do.
     """
     cuts = sorted({0, 1, half := len(runs) // 2, len(runs) - 2, len(runs) - 1, len(runs)})
     groups = [[*chain(*runs[start:stop])] for start, stop in pairwise(cuts)]
@@ -71,14 +72,24 @@ def _stamps(oldest: Path, newest: Path, names: list[str]) -> set[str]:
 
 
 def _overlapping(runs: Sequence[_Run], names: list[str]) -> list[str]:
-    """The columns that share a value and do more than number the rows."""
+    """The columns that date the rows, or that share a value and do more than number them."""
     heads = [_head(run, names) for run in runs]
     found = {
         name: [_hashes(head[name]) for head in heads]
         for name in names
         if all(head[name] and not _counts_up(head[name]) for head in heads)
     }
-    return [name for name, cells in found.items() if pc.is_in(*map(pa.array, cells)).true_count]
+    return [
+        name
+        for name, cells in found.items()
+        if pc.is_in(*map(pa.array, cells)).true_count or any(_has_many_days(head[name]) for head in heads)
+    ]
+
+
+def _has_many_days(pieces: Sequence[Any]) -> bool:
+    texts = pa.chunked_array([each.cast(pa.string()) for each in pieces])
+    dates = texts.filter(pc.match_substring_regex(texts, r"^\d{4}-\d\d-\d\d"))
+    return len(pc.utf8_slice_codeunits(dates, 0, 10).unique()) > _LONGEST_EXPORT
 
 
 def _counts(runs: Sequence[_Run], names: list[str]) -> NDArray[np.float64]:
