@@ -47,7 +47,6 @@ The size hardly matters. Twelve leaves a usual definition as one query, and is f
 
 ## What is left
 
-- A site is not told that a study was cancelled. It ends the work once the study has had no task for 30 s. Meanwhile that work pauses for other analysts'.
 - A study that is not cancelled has no limit on its time, and one that is tried again by itself for lack of memory lets no other task begin. With `memory_mb = 512`, two studies of 90 million episodes each took turns so. The site and its processes peaked at 460 MiB, but another analyst's study was still in its rounds after 72 s.
 - A paused process stops only at a checkpoint, so one that is planning goes on using a core.
 - Whether a study passes the memory or the disk depends on the rows, as it always did for memory. A site that holds studies compiles nothing before it approves.

@@ -370,6 +370,7 @@ class SiteNode:
         lacking = {(each.study, each.round) for each in poll.activity if each.state == "lacking"}
         uncovered = {(study, round) for study, round in lacking if study not in work.covered}
         self._scheduler.update(() if ahead else work.tasks, asked_at, uncovered, work.lease.log)
+        self._scheduler.end({*work.finished}.difference(work.revisable))
         self._open_studies |= dict.fromkeys(task.study for task in work.tasks)
         for task in work.tasks:
             if self._revisable.pop(task.study, None):

@@ -71,7 +71,7 @@ DEAF_COMPILER = CHANGED_COMPILER.format("""
     if design.horizon < 100:
         print("deaf", file=sys.stderr, flush=True)
         time.sleep(3600)""")
-DEAF_COMPILER += "scheduler.UNLISTED_S = 0"
+DEAF_COMPILER += "scheduler.UNLISTED_S = 3600"
 SPILLING_COMPILER = CHANGED_COMPILER.format("""
     with (engine.folder() / "spilt").open("wb") as file:
         file.truncate(engine.disk_bytes + 1)
@@ -161,6 +161,7 @@ async def test_a_cancelled_study_is_stopped_where_it_passes_no_checkpoint(site):
         site.script.post(study, first_step(question(follow_up={"horizon": ord(study)})))
     await until(lambda: "deaf" in site.events)
     site.script.tasks.clear()
+    site.script.finished.update("ab")
     assert (await site.script.ask("plain", first_step(question()))).route == "summary"
 
 

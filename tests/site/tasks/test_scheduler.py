@@ -214,6 +214,28 @@ def test_a_cohort_is_wanted_for_as_long_as_its_study_has_tasks():
     assert not job.prepares
 
 
+def test_a_cohort_is_given_up_as_soon_as_its_study_has_ended():
+    scheduler = Scheduler()
+    scheduler.update([task("a"), task("b")], 0)
+    ended = scheduler.take(0)
+    resting = scheduler.take(0, [ended])
+    scheduler.update([], 1)
+    scheduler.end({ended.task.study})
+    assert (ended.prepares, resting.prepares) == (False, True)
+    scheduler.update([], 2)
+    assert (ended.prepares, resting.prepares) == (False, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N8: no task begins beside one that runs alone")
+def test_a_task_that_runs_alone_keeps_no_other_analyst_out_for_ever():
+    scheduler = Scheduler()
+    scheduler.update([task("a")], 0)
+    in_hand = [scheduler.take(0)]
+    in_hand[0].alone = in_hand[0].frugal = True
+    scheduler.update([task("a"), task("b", "bob")], 1)
+    assert run_for(scheduler, in_hand, 1, 3600, 1).get("bob") or not in_hand[0].wanted
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an analyst's long tasks pause together")
 def test_no_thread_is_idle_while_two_analysts_share_a_site():
     scheduler, in_hand, long = Scheduler(), [], [task(f"a{i}") for i in range(5)]

@@ -220,6 +220,12 @@ class Scheduler:
             if lead.study in listed or asked_at < lead.listed_at + LEAD_S
         }
 
+    def end(self, studies: Collection[str]) -> None:
+        """For studies that will ask for no more, and so need no cohort."""
+        for job in self._closed:
+            if job.task.study in studies:
+                job.prepares, self._closed[job] = False, -math.inf
+
     def stop(self) -> None:
         for job in (*self.jobs.values(), *self._closed):
             job.wanted = job.prepares = False
