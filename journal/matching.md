@@ -52,7 +52,8 @@ Where ward 3 is the sickest at one hospital and the mildest at another, the shar
 
 The test is the standard deviation of the own terms about their line on the shared score. It was at most 0.049, 0.085 and 0.027 in three ordinary worlds, with 12, 66 and 4 sites, and 0.6 to 0.85 with wards. The threshold is 0.15 to 0.225, by the site's dice.
 So ordinary studies keep the proved bound. Past the threshold, the blur and the order are keyed on the site's secret and its exact scores. Two tables that differ by a patient then get independent draws, whose means differ as a weighted study's sums do.
-**That is an argument, and not a proof or a measurement.** The blur has a deviation of 0.04.
+**That is an argument, and not a proof.** The blur has a deviation of 0.04.
+At a site of 3,000 with wards, three patients were each removed under 40 secrets. The mean of the sealed sums moved by 0.7 to 1.3 mu squared with 1:1, and 0.5 to 0.7 with ten strata, against charges of 2.0 and 1.6. That counts the redrawn matching as noise, entry by entry.
 
 | Sites, rows at each | Weighting | 10 strata | 1:1 |
 |---|--:|--:|--:|

@@ -341,3 +341,23 @@ def test_strata_that_often_lack_an_arm_state_their_true_error():
     study = flat_study(["severity"], secondary_outcomes=harms, matching={"strata": 10})
     effects = [each.effect for each in run_study(study, tables).estimate.secondary_outcomes.values()]
     assert np.mean([each.low < 0 < each.high for each in effects]) > 0.89
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+def test_intervals_allow_for_controls_whom_only_the_subgroups_score_would_match(is_timed):
+    """Frailty confounds, and is no covariate. So it biases a further outcome, and the subgroup of men."""
+    draw, rows = np.random.default_rng(0), 40_000
+    older, (frail, male) = draw.normal(size=rows), draw.random(rows) < [[0.25], [0.5]]  # only men are frail
+    risk = older / 2 + 2 * frail
+    treated, died, bled = draw.random((3, rows)) < expit([risk - 3.5, risk - 2, risk - 2])
+    columns = {"age": 65 + 12 * older, "frail": frail, "male": male, "treated": treated}
+    keys = {"subgroups": {"frail": "frail", "male": "male"}, "secondary_outcomes": ["bled"]}
+    for name, happened in ("died", died), ("bled", bled):
+        columns |= {name: happened, f"to_{name}": np.where(happened, draw.integers(1, 30, rows), 40)}
+    if is_timed:
+        follow_up = {"time": "to_died", "horizon": 30, "times": {"bled": "to_bled"}}
+        keys |= {"outcome_type": "survival", "follow_up": follow_up}
+    study = flat_study(["age"], matching={"ratio": 1}, **keys)
+    found = run_study(study, {"site": MemoryTable.of(columns)}).estimate
+    for effect in found.secondary_outcomes["bled"].effect, found.subgroups["male"]:
+        assert effect.estimate > 0.1 and -0.08 < effect.low < 0.03, effect  # the errors are 0.01 and 0.015

@@ -202,3 +202,16 @@ def test_many_outcomes_together_do_not_count_the_patients(seals):
     weights = [[total.sums[f"means 0.{k + 1}"][0] for k in range(100)] for total in totals]
     assert np.std([total.patients[2::2].mean() for total in totals]) > 1.4
     assert np.mean(weights, axis=1).std() > 1.4 * PooledScore.read(request).plan.headline.usual_weight[0]
+
+
+def test_what_the_subgroups_would_move_in_a_further_outcome_tells_little_of_a_matched_patient():
+    columns = patients(1200) | {"frail": 1.0 * (np.arange(1200) % 3 == 0)}
+    keys = {"subgroups": {"frail": "frail"}, "secondary_outcomes": ["sprain"], "matching": {"ratio": 1}}
+    request = run({"site": columns}, **BINARY, **keys).request
+    layout, usual = PooledScore.read(request).layout, draft_of(request, columns).sums
+    squares = []
+    for patient in range(30):
+        changed = columns | {"sprain": np.abs(columns["sprain"] - (np.arange(1200) == patient))}
+        moves = (draft_of(request, changed).sums - usual) / layout.noise_steps
+        squares.append(np.square(moves[layout.places["adjusted 0.1"]]).sum())
+    assert 0.05 < max(squares) < 0.25

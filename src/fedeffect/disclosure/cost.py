@@ -245,7 +245,7 @@ class _Reading:
         return Cost(
             outcome=outcome,
             subgroup=max(map(self._outcome, subgroups), default=0.0),
-            other_outcome=max(map(self._outcome, others), default=0.0),
+            other_outcome=max(map(self._other_outcome, others), default=0.0),
             member=member + traits,
             side=max((2 * self._count(each) + self._inside(each) for each in subgroups), default=0.0),
             covariate=term * (1 + _HALF * _HALF),
@@ -278,6 +278,9 @@ class _Reading:
             + self._told(f"events {name}", self._plan.rows_each)
             + self._told(f"lateness {name}", self._plan.rows_each)
         )
+
+    def _other_outcome(self, measure: Measure) -> float:
+        return self._outcome(measure) + self._told(f"adjusted {measure.name}", measure.usual_weight)
 
     def _member(self, measure: Measure) -> float:
         name, weight = measure.name, measure.usual_weight

@@ -92,7 +92,8 @@ class FurtherScores:
             weighted = whole.weighted(fitted.own_weights.get(measure.outcome)).shifted(outcome.shifts)
             adjusting = None
             if adjusted:
-                adjusting = adjusted.shifted(outcome.shifts).weights - whole.shifted(outcome.shifts).weights
+                moves = adjusted.shifted(outcome.shifts).weights - whole.shifted(outcome.shifts).weights
+                adjusting = replace(whole.or_in(adjusted), weights=moves)
             sums = outcome.sums(weighted, model, adjusting)
             if measure.has_hazards:
                 own = weighted if outcome.chances is None else weighted.recorded(outcome.chances)
@@ -169,8 +170,10 @@ class _Outcome:
         censoring = rows.ends[self._end]
         return _TimedModel(hazard, RiskScore.fit(measure, censoring.arms, censoring.imputing, sample))
 
-    def sums(self, rows: WeightedRows, model: MeanModel | _TimedModel, adjusting: Floats | None) -> Named:
-        """All but those of its hazards. `adjusting` is what the subgroups' models add to each weight."""
+    def sums(
+        self, rows: WeightedRows, model: MeanModel | _TimedModel, adjusting: WeightedRows | None
+    ) -> Named:
+        """All but those of its hazards. `adjusting` has what the subgroups' models add to each weight."""
         measure, known = self._measure, self._known
         scored = self._scored(model, rows.weights)
         population = rows.only(self._population)
@@ -180,8 +183,8 @@ class _Outcome:
         moves = self._rows.fitted.refinement * scored.recorded * scored.residual
         sums["evidence"] = evidence_sums(measure, rows, moves[None])
         if adjusting is not None:
-            moves = adjusting * scored.recorded * scored.residual
-            sums["adjusted"] = evidence_sums(measure, rows, np.where(self._treated, moves, -moves)[None])
+            moves = adjusting.weights * scored.recorded * scored.residual
+            sums["adjusted"] = evidence_sums(measure, adjusting, np.where(self._treated, moves, -moves)[None])
         sums["patients"] = rows.patients(rows.inside & known)
         if measure.plan.rows_each > 1:
             sums["absent"] = crude_sum(measure.plan, rows, ~known)

@@ -128,6 +128,10 @@ class WeightedRows:
             None if self.recording is None else self.recording.take(rows, axis=1),
         )
 
+    def or_in(self, other: "WeightedRows") -> "WeightedRows":
+        """For a sum that compares two weightings, which may have matched different rows."""
+        return replace(self, inside=self.inside | other.inside)
+
     def only(self, kept: Mask) -> "WeightedRows":
         if kept.all():
             return self
