@@ -8,6 +8,6 @@
 
 **Fix.** Every branch of an OR must read such a column, and a test that denies the other event does not count. Otherwise the series is refused until it gives `follow_up.time`.
 
-**Left.** Two events that share only a qualifier, as `stroke AND severe` and `bleed AND severe` do, still pass for one kind. Nothing in a study says which of the columns is the event.
+The event must also read all the other's columns. `bleed AND severe` is no kind of `stroke AND severe`, and the time to `stroke OR bleed` does not date a bleed that follows a stroke.
 
-**Test.** `test_an_event_with_no_time_of_its_own_is_not_dated_by_the_main_one`.
+**Tests.** `test_an_event_with_no_time_of_its_own_is_not_dated_by_the_main_one` and `test_an_event_that_shares_only_a_part_of_the_main_one_needs_its_own_time`.

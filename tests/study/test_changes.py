@@ -312,6 +312,15 @@ def test_an_event_with_no_time_of_its_own_is_not_dated_by_the_main_one(outcome):
     assert parse_series(base | {"outcomes": {"other": section | {"follow_up": {"time": "to_stroke"}}}})
 
 
+@pytest.mark.parametrize(
+    ("main", "other"), [("stroke AND severe", "fall AND severe"), ("stroke OR fall", "fall")]
+)
+def test_an_event_that_shares_only_a_part_of_the_main_one_needs_its_own_time(main, other):
+    with pytest.raises(StudyError, match="has no time"):
+        parse_series(STROKE | {"outcome": main, "outcomes": {"other": {"outcome": other}}})
+    assert parse_series(STROKE | {"outcome": main, "outcomes": {"old": {"outcome": f"({main}) AND old"}}})
+
+
 def test_one_event_cannot_have_two_times():
     with pytest.raises(StudyError, match="date it differently"):
         parse_study(STROKE | {"outcome": "died"})

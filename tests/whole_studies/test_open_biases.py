@@ -72,12 +72,14 @@ def test_no_draw_of_costs_that_are_mostly_zero_makes_a_flat_curve_twice_as_wide(
             own["days"] = (has_cost * random.lognormal(8, 1, 4000)).round()
         found = run(sites, modifiers=["age", "diabetes"], features=None).estimate
         curve = np.median([point.effect.high - point.effect.low for point in found.modifiers["age"]])
-        return curve / (found.effect.high - found.effect.low)  # both allow for costs that the bounds cut
+        return curve, curve / (found.effect.high - found.effect.low)
 
-    widths = list(map(width, range(9)))
-    limit = 2 * np.median(widths)
-    assert max(widths) < limit
-    assert all(width(seed) < limit for seed in range(9, 100))
+    widths = np.array([*map(width, range(100))])
+    too_wide, beside_headline = np.count_nonzero(widths >= 2 * np.median(widths[:9], axis=0), axis=0)
+    assert beside_headline == 0
+    assert (
+        too_wide <= 2
+    )  # in seed 13 it rightly allows for 24 costs that the bounds cut, as the headline does
 
 
 def test_negative_controls_allow_for_a_covariate_that_is_blank_only_in_the_cohort():

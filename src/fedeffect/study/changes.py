@@ -101,9 +101,10 @@ def _time_of(base: Document, event: str) -> str | None:
 
 
 def _is_kind_of(event: str, other: str) -> bool:
-    """Whether each way of having the event reads a column of the other, and not so as to deny it."""
-    theirs = parse_condition(other)
-    columns, denials = {*map(fold, theirs.columns())}, {*theirs.signed_tests(False)}
+    """Whether it reads all the other's columns, and each way of having it reads one without denying it."""
+    own, theirs = parse_condition(event), parse_condition(other)
+    columns = {*map(fold, theirs.columns())}
+    denials = {*theirs.signed_tests(False)} - {*theirs.signed_tests()}
 
     def reads_it(condition: Condition, sign: bool) -> bool:
         if isinstance(condition, Not):
@@ -112,7 +113,7 @@ def _is_kind_of(event: str, other: str) -> bool:
             return (any if sign else all)(reads_it(operand, sign) for operand in condition.operands)
         return (condition, sign) not in denials and not columns.isdisjoint(map(fold, condition.columns()))
 
-    return reads_it(parse_condition(event), True)
+    return columns <= {*map(fold, own.columns())} and reads_it(own, True)
 
 
 def _check_is_timed(base: Document, changes: Document) -> None:
