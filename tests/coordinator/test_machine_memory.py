@@ -1,3 +1,5 @@
+from pathlib import Path
+
 import pytest
 
 from fedeffect.coordinator.cluster import machine_memory
@@ -13,13 +15,23 @@ def memory(tmp_path, monkeypatch):
     return first
 
 
-def of(network="net", name="c/1", revision=3):
-    return MachineMemory(network, name, lambda: revision)
+def of(network="net", name="c/1", revision=3, home="c1"):
+    return MachineMemory(network, name, Path(home), lambda: revision)
 
 
 def test_the_next_run_of_that_coordinator_alone_finds_it(memory):
     assert of().read() == of(revision=4).read() == SEEN
     assert of(network="drill").read() is of(name="c2").read() is None
+
+
+def test_a_rehearsal_on_a_copy_of_the_home_adds_nothing_and_leaves_nothing_that_vouches(memory):
+    of(home="drill").write(SEEN | {"c3"})
+    assert of().read() is None
+
+
+def test_one_that_release_070_wrote_is_found(memory):
+    memory.path.write_bytes(b'[3,["a1","b2"]]')
+    assert of().read() == SEEN
 
 
 def test_it_is_dropped_for_a_home_from_before_a_change_of_coordinators(memory):

@@ -65,7 +65,7 @@ class Machines:
 
     def reboot(self, name):
         """A stopped coordinator's machine loses its memory."""
-        MachineMemory(network_name(Home(Path(name))), name, int).path.unlink(missing_ok=True)
+        MachineMemory(network_name(Home(Path(name))), name, Path(name), int).path.unlink(missing_ok=True)
 
     def follow(self, script, expect=0):
         for host, address in HOSTS.items():

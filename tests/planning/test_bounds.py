@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fedeffect.study.model import StudyError
-from tests.worlds.wards import covers, joined, run, true_effect, wards
+from tests.worlds.wards import covers, joined, known, run, true_effect, wards
 
 
 def with_costs(*sizes):
@@ -29,6 +29,19 @@ def test_a_secondary_outcome_that_only_a_late_site_records_has_its_bounds_from_t
     del sites["site_0"]["cost"], sites["site_1"]["cost"]
     found = run(sites, {"late": ["site_2"]}, secondary_outcomes=["cost"]).estimate
     assert 4000 < found.secondary_outcomes["cost"].outcome_bounds.high < 20_000
+
+
+@known("R47: only a table's own columns have a registered profile")
+def test_a_derived_outcome_that_only_a_late_site_records_holds_no_study_up():
+    sites = with_costs(3000, 3000, 2000)
+    del sites["site_0"]["cost"], sites["site_1"]["cost"]
+    outcome = {"derived": {"thousands": "cost / 1000"}, "secondary_outcomes": ["thousands"]}
+    refusal = ""
+    try:
+        run(sites, {"late": ["site_2"]}, **outcome)
+    except StudyError as error:
+        refusal = str(error)
+    assert "Too few patients differ" not in refusal
 
 
 def test_a_secondary_outcomes_blanks_and_absurd_values_are_missing():

@@ -11,10 +11,10 @@ from fedeffect.coordinator.state import records
 from fedeffect.site.decisions.machine import Machine
 from fedeffect.wire import api, site_api
 from fedeffect.wire.decisions import Exchange, Size
-from tests.coordinator.toy import COLUMNS, Analyst, Caller, ToySite
-from tests.simulation.test_decisions import begin, restore, restore_on
+from tests.coordinator.toy import COLUMNS, Analyst, Caller, HomeInMemory, ToySite, install
+from tests.simulation.test_decisions import begin, restore, restore_on, snapshots_of_homes
 from tests.simulation.world import simulate
-from tests.worlds.wards import study
+from tests.worlds.wards import known, study
 
 
 def coordinator_of(world):
@@ -160,5 +160,33 @@ def test_studies_wait_for_a_hospital_whose_return_a_restore_has_lost(fate):
             await operator.call(lambda c: c.sites.decisions.remove("back"), 5)
             assert (await analyst.until(study)).state == "failed"
             assert not roster_of(world).may_be_back
+
+    simulate(scenario, 0, sizes=(3,))
+
+
+@pytest.mark.parametrize(
+    "homes",
+    ["new", "kept", pytest.param("snapshots", marks=known("L17: an old home looks like a current one"))],
+)
+def test_a_return_is_not_lost_in_silence_though_no_site_ran_through_the_restore(homes):
+    async def scenario(world):
+        install(world)
+        world.boot_all()
+        await world.all_serving(10)
+        await asyncio.sleep(1)
+        operator = Caller(world, "operator")
+        await register(world, "back", 4000, str((await exchange(world, "back")).lease))
+        await operator.call(lambda c: c.sites.decisions.remove("back"), 5)
+        await asyncio.sleep(2)
+        backup, snapshots = world.pick().image(), snapshots_of_homes(world)
+        await register(world, "back", 4000, str((await exchange(world, "back")).lease))
+        await asyncio.sleep(2)
+        if homes == "new":
+            world.homes.update({name: HomeInMemory() for name in world.homes})
+        await restore_on(world, backup, snapshots if homes == "snapshots" else {})
+        await asyncio.sleep(15)
+        await operator.call(lambda c: c.restores.confirm(["back"]), 5)
+        await asyncio.sleep(2)
+        assert "back" in roster_of(world).chosen_by(study().question()).participants
 
     simulate(scenario, 0, sizes=(3,))

@@ -170,7 +170,7 @@ async def _start(
         Workers(store, statistics),
         answer_log,
         HomeDecisions(home),
-        MachineMemory(network_name(home), me.name, lambda: book.network.revision),
+        MachineMemory(network_name(home), me.name, home.path, lambda: book.network.revision),
         run=secrets.token_hex(8),
         settings=settings,
         calendar=time.time,

@@ -85,6 +85,22 @@ def test_a_site_that_began_on_an_earlier_table_is_read_by_that_tables_declaratio
         assert net.sites["s2"].answered.count((study, "score")) == 1
 
 
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_unit_that_is_declared_ahead_of_its_table_does_not_hold_for_the_earlier_one(simulated, is_replaced):
+    @simulated
+    async def _(net):
+        await in_dollars(net)
+        await declare(net, "s1", "ILS")
+        net.sites["s3"].stop()
+        await waiting_in_score(net, study := await net.analyst.submit("k", **COSTS), "s3")
+        await declare(net, "s1", "USD")
+        if is_replaced:
+            await declare(net, "s1", "USD", rows=1001)
+        net.sites["s3"].start()
+        await net.analyst.until(study)
+        assert await in_other_units(net, study) == ["s1"] * is_replaced
+
+
 def test_a_tie_between_units_waits_for_the_sites_that_may_break_it(simulated):
     @simulated
     async def _(net):

@@ -25,6 +25,14 @@ class EarlyRoundsFirst(ToySite):
         return replace(work, tasks=tuple(sorted(work.tasks, key=lambda task: task.final)))
 
 
+class ByNeed(ToySite):
+    """As a real site does, it puts blocking tasks first, and spare ones last."""
+
+    async def work(self, poll=None):
+        work, needs = await super().work(poll), ["blocking", "usual", "spare"]
+        return replace(work, tasks=tuple(sorted(work.tasks, key=lambda task: needs.index(task.need))))
+
+
 async def listed(analyst, limit=50, before=None, owner=None, state=None):
     return await analyst.call(lambda c: c.studies.list(limit, before, owner, state))
 
@@ -114,6 +122,23 @@ def test_after_an_outage_the_backlog_keeps_to_its_places(simulated, rows):
                 await asyncio.sleep(0.02)
         assert most == 2
         assert len((await listed(net.analyst, state="published")).studies) == 8
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_after_an_outage_sites_finish_the_oldest_studies_before_they_begin_all(simulated, replicas):
+    @simulated(replicas=replicas)
+    async def _(net):
+        await net.start({name: {"rows": 1000, "took_s": 0.5} for name in TWO}, ByNeed, running_studies=2)
+        for site in net.sites.values():
+            site.stop()
+        studies = [await net.analyst.submit(f"k{seed}", seed=seed) for seed in range(30)]
+        await asyncio.sleep(20)
+        for site in net.sites.values():
+            site.start()
+        await net.analyst.until(studies[2], within_s=120)
+        assert len({study for study, _ in net.sites["s1"].answered}) <= 12
+        for study in studies:
+            assert (await net.analyst.until(study, within_s=120)).state == "published"
 
 
 def test_studies_that_are_held_for_approval_keep_no_other_queued(simulated, monkeypatch):

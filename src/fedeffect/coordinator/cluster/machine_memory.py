@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, Struct, json
 
 from fedeffect.identity.home import write_file
 
@@ -23,26 +23,39 @@ class Memory(Protocol):
     def write(self, revoked: frozenset[str]) -> None: ...
 
 
-class MachineMemory:
-    """`revision` gives that of the home's list of coordinators."""
+class _Kept(Struct, array_like=True):
+    revision: int
+    revoked: frozenset[str]
+    home: str | None = None
+    """Releases up to 0.7.0 did not say whose it is."""
 
-    def __init__(self, network: str, name: str, revision: Callable[[], int]) -> None:
+
+class MachineMemory:
+    """`revision` gives that of the home's list of coordinators.
+
+    Copies of a home share one file, so that none finds a memory which another has overtaken. Only the last
+    to write it may use it, since the other could be a rehearsal.
+    """
+
+    def __init__(self, network: str, name: str, home: Path, revision: Callable[[], int]) -> None:
         self.path = SHARED_MEMORY / f"fedeffect-{os.getuid()}" / f"{network}.{name.encode().hex()[:200]}"
         self._revision, self._written = revision, b""
+        self._home = home.resolve().as_uri()
 
     def read(self) -> frozenset[str] | None:
         """A home from before a change of coordinators lacks some who may have taken a revocation."""
         with suppress(OSError, DecodeError):
             self._check_private()
-            revision, revoked = json.decode(self.path.read_bytes(), type=tuple[int, frozenset[str]])
-            if revision <= self._revision():
-                return revoked
+            kept = json.decode(self.path.read_bytes(), type=_Kept)
+            if kept.revision <= self._revision() and kept.home in (None, self._home):
+                return kept.revoked
             self.path.unlink()
         return None
 
     def write(self, revoked: frozenset[str]) -> None:
         """If that fails, the last one goes too, since it would now vouch for too little."""
-        if (content := json.encode((self._revision(), revoked), order="deterministic")) == self._written:
+        content = json.encode(_Kept(self._revision(), revoked, self._home), order="deterministic")
+        if content == self._written:
             return
         with suppress(OSError):
             self.path.parent.mkdir(mode=0o700, exist_ok=True)

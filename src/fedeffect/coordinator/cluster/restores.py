@@ -224,7 +224,7 @@ class Restores:
                     raise Denied(409, SITE_MISSING)
                 await self._write(self._key(f"accepted/{self._evidence().sites}"))
         await self._list_enrolled()
-        await self._doubt_departures()
+        await self._doubt_departures(is_confirming=True)
         await self._write(self._key(f"confirmed/{heard}"))
 
     async def settle_departure(self, site: str) -> None:
@@ -294,11 +294,16 @@ class Restores:
         if self._restored and not self._evidence().lists_every_site:
             await self._list(self._enrolled())
 
-    async def _doubt_departures(self) -> None:
-        """If a witness knew of decisions that are lost, and of others being out, any may have returned."""
-        if restored := self._restored:
-            later = filter(restored.is_behind, self._evidence().tallies)
-            if restored.out and any(each.out != _digest_of(restored.out) for each in later):
+    async def _doubt_departures(self, *, is_confirming: bool = False) -> None:
+        """If a witness knew of decisions that are lost, and of others being out, any may have returned.
+
+        So they may if the homes have lost their own record, and no witness has called.
+        """
+        if (restored := self._restored) and restored.out:
+            tallies = self._evidence().tallies
+            is_unknown = is_confirming and not (tallies or restored.may_be_whole)
+            later = filter(restored.is_behind, tallies)
+            if is_unknown or any(each.out != _digest_of(restored.out) for each in later):
                 shown = self._key("shown/")
                 unheard = {
                     site for site in restored.out if not self._ledger_cache.view.count(f"{shown}{site}/")

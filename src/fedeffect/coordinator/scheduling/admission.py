@@ -6,7 +6,7 @@ so it keeps no other out. It can end without a place, but queues for one again b
 """
 
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from fedeffect.coordinator.state.active_study import ActiveStudy
 from fedeffect.coordinator.state.roster import Roster
@@ -24,6 +24,22 @@ def can_begin(active: ActiveStudy, roster: Roster) -> bool:
     """Most of its sites must have standing profiles, or a few would set the units for all."""
     unprofiled = len(active.participants.keys() & roster.unprofiled)
     return active.submitted.dry_run or 2 * unprofiled < len(active.participants)
+
+
+def far_back(studies: Iterable[ActiveStudy], places: int) -> Iterator[tuple[ActiveStudy, bool]]:
+    """Each study, and whether an answer could only make it queue behind a full set of its owner's others.
+
+    An outage lets the whole queue open its first round. The sites would otherwise answer all of those
+    before they finished any study.
+    """
+    ahead = Counter[str]()
+    for active in sorted(studies, key=lambda active: active.submitted.place):
+        round, owner = active.stage.round, active.submitted.owner
+        if round is None or round.final or active.has_place or active.is_late or active.submitted.dry_run:
+            yield active, False
+        else:
+            yield active, ahead[owner] >= places
+            ahead[owner] += active.wants_place or active.need == "blocking"
 
 
 def admit(queued: Iterable[tuple[str, str]], running: Iterable[str], places: int) -> list[str]:

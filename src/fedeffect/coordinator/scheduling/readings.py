@@ -35,6 +35,8 @@ class Readings:
     dictionary: Dictionary
     marks: Mapping[str, str | None]
     """For the sites that the dictionary names, and for `_ANY_SITE`."""
+    other_units: Mapping[str, Collection[tuple[str, str]]]
+    """By site, as a participant keeps them."""
     dispute: str | None
     """Why the hospitals' declarations settle no unit, if so. `dictionary` then has one of them."""
 
@@ -42,6 +44,8 @@ class Readings:
         """As a plan from these readings has them. Its requests have exceptions only for the `named`."""
         marked = {}
         for site, each in participants.items():
+            if found := self.other_units.get(site):
+                each = replace(each, other_units=tuple(sorted({*each.other_units, *found})))
             mark = self._mark(site if site in named else _ANY_SITE)
             marked[site] = each if mark == each.reading else replace(each, reading=mark, first_score=None)
         return marked
@@ -70,8 +74,10 @@ class Reader:
             shared = entries_for(question, latest_edition(await self._ledger.view_of(EDITIONS)).dictionary)
         earlier = await self._roster.superseded(participants, self._ledger)
         hospitals = self._roster.hospitals(participants, earlier, is_omop=question.is_omop)
+        tables = {site: (earlier.get(site) or self._roster.sites[site]).table or "" for site in participants}
+        shared = _with_past_units(shared, {site: participants[site] for site in earlier})
         return await self._compute.aside(
-            active.submitted.owner, partial(_read, question, shared, earlier, hospitals)
+            active.submitted.owner, partial(_read, question, shared, earlier, hospitals, tables)
         )
 
     async def guesses(self, active: ActiveStudy, readings: Readings) -> tuple[ListedGuess, ...]:
@@ -82,8 +88,23 @@ class Reader:
         )
 
 
+def _with_past_units(shared: Dictionary, superseded: Participants) -> Dictionary:
+    """A hospital may declare its next table's unit before it loads that table. So one that has been replaced
+    stays in other units, whatever was last declared with it."""
+    for site, each in superseded.items():
+        for column in (column for table, column in each.other_units if table == each.table):
+            entry = shared.entry(column)
+            noted = replace(entry, at={site: "other units", **entry.at})
+            shared = replace(shared, columns={**shared.columns, column: noted})
+    return shared
+
+
 def _read(
-    question: Question, shared: Dictionary, earlier: Mapping[str, SiteMembership], hospitals: Hospitals
+    question: Question,
+    shared: Dictionary,
+    earlier: Mapping[str, SiteMembership],
+    hospitals: Hospitals,
+    tables: Mapping[str, str],
 ) -> Readings:
     try:
         dictionary, dispute = hospitals.with_declarations(question, shared), None
@@ -91,9 +112,13 @@ def _read(
         dictionary, dispute = hospitals.with_declarations(question, shared, breaks_ties=True), str(error)
     entries = dictionary.columns.values()
     named = {_ANY_SITE, *dictionary.row_at}.union(*(each.at.keys() | each.blank_at for each in entries))
-    return Readings(
-        earlier, hospitals, dictionary, {site: _mark(dictionary, site) for site in named}, dispute
-    )
+    other_units: dict[str, list[tuple[str, str]]] = {}
+    for column, entry in dictionary.columns.items():
+        for site in entry.at.keys() & tables.keys():
+            if entry.at[site] == "other units":
+                other_units.setdefault(site, []).append((tables[site], column))
+    marks = {site: _mark(dictionary, site) for site in named}
+    return Readings(earlier, hospitals, dictionary, marks, other_units, dispute)
 
 
 def _mark(dictionary: Dictionary, site: str) -> str | None:

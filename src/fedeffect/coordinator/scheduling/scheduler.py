@@ -139,7 +139,7 @@ class Scheduler:
     # The queue.
 
     def _admit(self, now: float) -> None:
-        """Runs only when a study has joined or left the queue, or given up its place."""
+        """Runs only when a study has joined or left the queue, given up its place, or changed its need."""
         queued, running, presumed, roster = [], list[str](), list[str](), self._studies.roster
         for active in self._studies.active.values():
             if active.wants_place:
@@ -160,6 +160,10 @@ class Scheduler:
             active.has_requeued |= active.wants_place
             active.has_place, active.wants_place, active.is_place_presumed = True, False, False
             self._agenda.add(study, now)
+        for active, is_far_back in admission.far_back(self._studies.active.values(), places):
+            if active.is_far_back != is_far_back:
+                active.is_far_back = is_far_back
+                self._tell_sites(active)
 
     # A study with an open round.
 
@@ -293,6 +297,7 @@ class Scheduler:
         active.weighed_at = now
         if active.weigh_need(able | (active.silent & self._studies.roster.withdrawn)):
             self._tell_sites(active)
+            self._must_admit = True
         self._note_blockers(active.id, able if active.need == "blocking" else frozenset())
 
     def _note_blockers(self, study: str, sites: frozenset[str]) -> None:

@@ -98,6 +98,8 @@ class ActiveStudy:
         self.wants_place = False
         """It gave its place up, and could now open another round."""
         self.has_requeued = False
+        self.is_far_back = False
+        """Enough of its owner's earlier studies are about to want a place, so no site need hurry for it."""
         self.need: Need = "spare" if self.is_late else "usual"
         self.weighed_at = -math.inf
         self._need_for: object = None
@@ -255,6 +257,8 @@ class ActiveStudy:
     def _need_of(self, site: str) -> Need:
         """A planning round will close without a straggler, unless it cannot."""
         assert self.stage.round is not None
+        if self.is_far_back:
+            return "spare"
         is_left = site in self.stragglers.left_behind and site not in self.stage.planned_for
         return "spare" if is_left and not self.stage.round.final and self.need != "blocking" else self.need
 

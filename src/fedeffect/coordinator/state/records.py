@@ -171,6 +171,8 @@ class Participant(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """Its refusal of the Score round after which the study was planned again."""
     reading: str | None = None
     """A mark of how the plan tells it to read its table."""
+    other_units: tuple[tuple[str, str], ...] = ()
+    """Each table and column of its that any plan has taken to be in other units."""
 
 
 Participants = dict[str, Participant]
