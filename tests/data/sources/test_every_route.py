@@ -260,6 +260,12 @@ def test_sqlite_may_hold_omop_tables(tmp_path, route):
     assert cdm.compiled(source, tmp_path).version == cdm.compiled(database, tmp_path).version
 
 
+def test_a_sqlite_table_may_have_a_short_name(tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "stays.sqlite")) as connection:
+        connection.execute("CREATE TABLE n AS SELECT 70 AS age")
+    assert Snapshots(tmp_path / "s", replace(in_sqlite(path, "adbc"), query="SELECT * FROM n")).current().rows
+
+
 def test_a_sqlite_view_that_fails_does_not_pass_for_absent(tmp_path):
     with closing(sqlite3.connect(path := tmp_path / "cdm.sqlite")) as connection:
         for name in ("person", "observation_period"):

@@ -29,6 +29,7 @@ _SQLITE_TYPES = (
 )
 """For a column's widest kind of cell: an example, the SQL that selects all cells so, and what they become."""
 _SQLITE_KIND = "max(CASE typeof({0}) WHEN 'real' THEN 1 WHEN 'text' THEN 2 WHEN 'blob' THEN 3 ELSE 0 END)"
+_OWN = "fedeffect_rows"  # it would hide a table of that name from the query
 
 Engine = Literal["postgres", "sqlite", "other"]
 
@@ -150,12 +151,12 @@ def _from_sqlite(connection: Connection, rows: str) -> Iterator[Any]:
     """Each cell has its own type, and drivers go by the first. So a row of examples is put first."""
     names = connection.names(rows)
     numbers = [f"c{at}" for at in range(len(names))]
-    numbered = f"WITH n({', '.join(numbers)}) AS (SELECT * FROM {rows})"
+    numbered = f"WITH {_OWN}({', '.join(numbers)}) AS (SELECT * FROM {rows})"
     cells = [f"nullif({each}, '')" for each in numbers]
-    [widest] = connection.fetch(f"{numbered} SELECT {', '.join(map(_SQLITE_KIND.format, cells))} FROM n")
+    [widest] = connection.fetch(f"{numbered} SELECT {', '.join(map(_SQLITE_KIND.format, cells))} FROM {_OWN}")
     examples, casts, types = zip(*(_SQLITE_TYPES[int(each or 0)] for each in widest), strict=True)
     selected = ", ".join(map(str.format, casts, cells))
-    query = f"{numbered} SELECT {', '.join(examples)} UNION ALL SELECT {selected} FROM n"
+    query = f"{numbered} SELECT {', '.join(examples)} UNION ALL SELECT {selected} FROM {_OWN}"
     skipped = 1
     for batch in connection.batches(query, [pa.string() if each == pa.float64() else each for each in types]):
         yield pa.record_batch([*map(pc.cast, batch[skipped:].columns, types)], names=names)
