@@ -8,7 +8,7 @@
 | The same with 5,000 | `RecursionError` | 0.6 s | The same |
 | A long formula in eight nested BETWEENs | Over 5 s | 0.2 s | Each doubles its subject. The limit of 2,000 steps now applies as it is built |
 | 9,000 `next` sets | Over 5 s | 0.2 s | Each listed all other sets' operands |
-| 1,150 sets that each read another in 1,640 ways | Over 5 s; the tester saw 40 s | 1.1 s, refused | See below |
+| 1,150 sets that each read another in 1,640 ways | Over 5 s; the tester saw 40 s | Under 1 s | See below |
 | 500 outcomes or controls, each of 19,200 tests once written out | Over 15 s | 2.1 to 2.6 s | They now share the named conditions, and those keep their columns |
 | 2,000 ATLAS criteria on one set of 3,500 concepts | 1.7 s | 0.1 s | The set was hashed for each |
 | 1,600 ATLAS criteria in a group | 1.2 s | 0.0 s | Each pair was compared before the limit of 99 was applied |
@@ -16,7 +16,7 @@
 
 Four patterns were quadratic: a numeral's zeros, a band such as `1-4`, a range in the console's form, and quotations under pseudonyms. The test finds each pattern of `study`, `console` and `client` in the source, and applies it as the source does to 105 long texts.
 
-**One limit is new.** All sets together may read one another in 250,000 ways. Each way is a window that the policy and the budget must know, so 1,150 sets with 1,640 each are 1.9 million values, however they are computed. To merge the windows would change what the budget links, and was not tried. The limit of 2,000 for one set was already there.
+The sets that read one another were first met by a limit of 250,000 ways in all. That refused a study which 0.7.0 ran, and [is gone](limit-on-all-sets-refuses-a-study.md).
 
 **What the random search found: nothing.** In 20,000 mutated studies, conditions, exports and translations, the only faults were two lone surrogates, which neither JSON nor TOML can deliver to a node. Every find above came from reading. The search is kept as a guard.
 

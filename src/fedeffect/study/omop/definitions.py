@@ -1,13 +1,14 @@
 """A study's concept sets taken together: what each one reads, through any others."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from fedeffect.study.errors import StudyError
-from fedeffect.study.omop.criteria.base import Read, checked_size, reads_of
+from fedeffect.study.omop.criteria.base import Read, Reads, checked_size, reads_of
 from fedeffect.study.omop.criteria.sources import codeset_name
 from fedeffect.study.omop.criteria.steps import Merge
 from fedeffect.study.omop.sets import Codeset, Cohort, Concepts, ConceptSet
@@ -18,8 +19,9 @@ from fedeffect.support.caching import cached_property
 # These limits are judgements: above ordinary use, and low enough to bound a site's work.
 MAX_CRITERIA = 5000
 _MOST_READS = 2000  # of one set
-_MOST_INHERITED = 250_000  # of all sets, from those that they name
 _DEEPEST = 12  # sets that rest on one another
+
+_MOST_COUNTED = 100_000  # reads, as a study is checked; a judgement
 
 _TOO_DEEP = f"Concept sets may rest on one another at most {_DEEPEST} deep."
 
@@ -59,20 +61,50 @@ def _reads_alone(concepts: ConceptSet) -> tuple[Read, ...]:
     return reads_of(concepts.criteria(_RECORDS), lambda _: ())
 
 
+class _Outline(NamedTuple):
+    """Of one set. The `operands` and `origins` are itself and those that it names."""
+
+    operands: frozenset[str]
+    origins: tuple[Read, ...]
+    days_ahead: int
+    depth: int
+
+
 class Definitions:
-    """Of sets that are `with_helpers`."""
+    """Of sets that are `with_helpers`.
+
+    The sets' `reads` may number millions in all, so what a coordinator asks is worked out without them.
+    """
 
     def __init__(self, sets: Mapping[str, ConceptSet]) -> None:
         self.sets = sets
         self.codesets = _codesets(sets)
         self._reads: dict[str, tuple[Read, ...]] = {}
-        self._depths: dict[str, int] = {}
-        self._inherited = 0
+        self._outlines: dict[str, _Outline] = {}
 
-    def reads(self, name: str, readers: tuple[str, ...] = ()) -> tuple[Read, ...]:
+    def reads(self, name: str) -> tuple[Read, ...]:
         """Itself first. Raises `StudyError` if it cannot be worked out."""
-        if name in self._reads:
-            return self._reads[name]
+        if name not in self._reads:
+            self._outline(name)
+            if len(found := self._found(name, self.reads)) > _MOST_READS:
+                raise StudyError(  # with no number, which a site would not release
+                    f"The concept set {name!r} reads other sets in too many ways. Give it, or the sets that "
+                    "it names, fewer windows."
+                )
+            self._reads[name] = tuple(dict.fromkeys([Read(concepts=name), *found]))
+        return self._reads[name]
+
+    def _found(self, name: str, named: Reads) -> tuple[Read, ...]:
+        if (own := self.sets[name]).is_plain:
+            return ()
+        if own.translated and not own.operands:
+            return _reads_alone(own)
+        itself = (Read(concepts=name),)
+        return reads_of(own.criteria(_RECORDS), lambda other: itself if other == _RECORDS else named(other))
+
+    def _outline(self, name: str, readers: tuple[str, ...] = ()) -> _Outline:
+        if name in self._outlines:
+            return self._outlines[name]
         if name not in self.sets:
             choices = (each for each in self.sets if not is_helper(each))
             raise StudyError(f"{unknown('concept set', name, choices)} Define it under [concepts].")
@@ -83,44 +115,48 @@ class Definitions:
             )
         if len(readers) > _DEEPEST:
             raise StudyError(_TOO_DEEP)
-        itself = (Read(concepts=name),)
-        if self.sets[name].is_plain:
-            return self._reads.setdefault(name, itself)
-        if self.sets[name].translated and not self.sets[name].operands:
-            found = _reads_alone(self.sets[name])
-        else:
-            found = reads_of(
-                self.sets[name].criteria(_RECORDS),
-                lambda other: itself if other == _RECORDS else self.reads(other, (*readers, name)),
-            )
-        self._inherited += sum(len(self._reads.get(each, ())) for each in self.sets[name].operands)
-        self._depths[name] = 1 + max(
-            (self._depths.get(each, 0) for each in self.sets[name].operands), default=0
-        )
-        if self._depths[name] > _DEEPEST:  # whichever set was asked for first
+        depths = [0]
+
+        def stand_ins(other: str) -> tuple[Read, ...]:
+            outline = self._outline(other, (*readers, name))
+            depths.append(outline.depth)
+            return Read(concepts=other), Read(concepts=other, role="own", days=(0, outline.days_ahead))
+
+        reads = (Read(concepts=name), *self._found(name, stand_ins))
+        if (depth := max(depths) + (not self.sets[name].is_plain)) > _DEEPEST:  # whichever was asked first
             raise StudyError(_TOO_DEEP)
-        if len(found) > _MOST_READS:
-            raise StudyError(f"The concept set {name!r} reads other sets in over {_MOST_READS:,} ways.")
-        self._reads[name] = tuple(dict.fromkeys([*itself, *found]))
-        return self._reads[name]
+        self._outlines[name] = _Outline(
+            operands=frozenset(read.concepts for read in reads if read.concepts),
+            origins=tuple(dict.fromkeys(read for read in reads if read.role == "origin")),
+            days_ahead=max(read.days[1] for read in reads if read.role != "exit"),
+            depth=depth,
+        )
+        return self._outlines[name]
 
     def with_operands(self, names: Iterable[str]) -> set[str]:
         """These concept sets, and all that they read."""
-        return {read.concepts for name in names for read in self.reads(name) if read.concepts}
+        found, new = set[str](), set(names)
+        while new:
+            found |= new
+            new = set[str]().union(*(self._outline(name).operands for name in new)) - found
+        return found
+
+    def _origins(self, name: str) -> Iterator[Read]:
+        for read in self._outline(name).origins:
+            yield from (read,) if read.table or read.concepts == name else self._origins(read.concepts)
 
     def origins(self, name: str) -> list[Read]:
         """Whose records become its episodes."""
-        found = (read for read in self.reads(name) if read.role == "origin")
+        found = dict.fromkeys(self._origins(name))
         return [read for read in found if not (read.concepts and self.sets[read.concepts].is_derived)]
 
     def with_origins(self, names: Iterable[str]) -> set[str]:
         """These concept sets, and those whose episodes become theirs."""
-        reads = (read for name in names for read in self.reads(name))
-        return {read.concepts for read in reads if read.role == "origin" and read.concepts}
+        return {read.concepts for name in names for read in self._origins(name) if read.concepts}
 
     def days_ahead(self, name: str) -> int:
         """How long after an episode's start it may still be unknown whether there is one."""
-        return max(read.days[1] for read in self.reads(name) if read.role != "exit")
+        return self._outline(name).days_ahead
 
     def longest_gap(self, names: Iterable[str]) -> int | None:
         """The most days across which any of these sets joins its records, or None if none says."""
@@ -166,9 +202,7 @@ class Definitions:
         for name, each in self.sets.items():
             if each.cohort:
                 self._check_cohort(name, each.cohort)
-            self.reads(name)
-            if self._inherited > _MOST_INHERITED:
-                raise StudyError(f"The concept sets read one another in over {_MOST_INHERITED:,} ways.")
+            self._outline(name)
             if each.cause and not (self.sets[each.cause].is_plain and self.sets[each.cause].included):
                 raise StudyError(f"In {name!r}, `cause` must name a set that only lists concepts.")
             if (each.value or each.position) and (each.cohort or not self.keeps_fields(each.of or name)):
@@ -176,6 +210,16 @@ class Definitions:
                     f"The concept set {name!r} asks for a value or a position, which the episodes of an "
                     "ATLAS definition or of a set with `gap_days` do not have."
                 )
+        self._count_reads()
+
+    def _count_reads(self) -> None:
+        """Refuses a set with too many, if that is soon found. A site finds any other as it compiles."""
+        counted = 0
+        for name in sorted(self.sets, key=lambda name: self._outline(name).depth):
+            counted += sum(len(self._reads.get(each, ())) for each in self.sets[name].operands)
+            if counted > _MOST_COUNTED:
+                return
+            self.reads(name)
 
     def _check_cohort(self, name: str, cohort: Cohort) -> None:
         if not is_translation(cohort.criteria):

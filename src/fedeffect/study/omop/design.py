@@ -100,8 +100,8 @@ class Design(Struct, frozen=True, dict=True):
         So may earlier use of an entry's treatment, which is left out only from day 0.
         """
         arms = self.arms[1:] if self.entry else self.arms
-        own = (read.concepts for arm in arms for read in self.definitions.reads(arm) if read.role == "origin")
-        settings = {setting for name in own if name and (setting := self.concepts[name].during)}
+        own = self.definitions.with_origins(arms)
+        settings = {setting for name in own if (setting := self.concepts[name].during)}
         drugs = arms if self.new_users else ()
         return {*drugs, *(settings - {*self.arms}), *(self.index.excluded_covariates or ())}
 
