@@ -96,7 +96,7 @@ def test_the_noise_does_not_show_whether_a_site_has_one_patient_with_a_flag(form
 
 def test_a_covariate_that_leaves_one_patient_out_cannot_aim_a_plain_outcome():
     formulas = {"x": "egfr * gravity", "c": "egfr * (n <> 700)"}
-    assert shown("", derived=formulas, covariates=["c"]) < 0.35
+    assert shown("", draws=32, derived=formulas, covariates=["c"]) < 0.35
 
 
 def test_a_known_patient_at_a_columns_end_in_the_cohort_does_not_show_the_next():
