@@ -257,6 +257,28 @@ def test_a_study_ends_though_no_plan_suits_a_site_that_always_declines_a_round(s
         assert net.sites["s2"].answered.count((status.study, "score")) == (5 if rule else 3)
 
 
+class RefusesToFit(ToySite):
+    async def _answer(self, task):
+        self.refusal = Refusal(status="not_estimable", reason="No x.") if task.step == "fit" else None
+        await super()._answer(task)
+
+
+def test_a_study_that_needs_a_round_which_all_refuse_fails_with_their_reasons(simulated, monkeypatch):
+    async def needing(self, round, summaries, opening, following=ToyCompute.next):
+        if not summaries:
+            raise StudyError("No model.")
+        return await following(self, round, summaries, opening)
+
+    monkeypatch.setattr(ToyCompute, "next", needing)
+
+    @simulated
+    async def _(net):
+        await net.start(FIVE, RefusesToFit)
+        status = await net.analyst.until(await net.analyst.submit("k"), is_closed)
+        assert status.state == "failed"
+        assert status.reason.startswith("No model. s") and status.reason.endswith(": No x.")
+
+
 def test_sites_that_take_turns_to_miss_a_plan_cannot_fail_a_study(simulated):
     @simulated
     async def _(net):

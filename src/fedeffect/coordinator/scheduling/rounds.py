@@ -384,6 +384,12 @@ def _shortfall(rule: Coverage, rows: Mapping[str, int], without: Collection[str]
     return None
 
 
+def with_causes(reason: str, answers: Mapping[str, Answer]) -> str:
+    """Adds the sites' own reasons, if all of a round's answers were refusals."""
+    refused = {site: a.refusal.reason for site, a in answers.items() if a.refusal}
+    return f"{reason} {_causes(refused)}" if 0 < len(refused) == len(answers) else reason
+
+
 def _causes(refused: Mapping[str, str]) -> str:
     sites_by_reason: dict[str, list[str]] = {}
     for site, reason in sorted(refused.items()):

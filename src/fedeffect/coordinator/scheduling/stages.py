@@ -205,7 +205,8 @@ class Stages:
                         self._put_answers(round, closing, participants), plan
                     )
                 except StudyError as error:  # a silent site may have what these lack
-                    await self._fall_short(active, closing, str(error), silent)
+                    reason = rounds.with_causes(str(error), closing.answers)
+                    await self._fall_short(active, closing, reason, silent)
                     return
                 stage = await self._opening(active, listed, planned, missed, opened.is_suppressed)
                 stage = replace(stage, unsealed=unsealed, answers=answers, missed_together=together)

@@ -1,6 +1,7 @@
 """The order of the sparse stage's rounds. Each model stops when it has converged.
 
-If no total opens, the round is asked again, a few times at most.
+If no total opens, the round is asked again, a few times at most. The study then fails, unless the model is
+already fitted, or the patients are too few for a total.
 """
 
 import math
@@ -28,6 +29,7 @@ from fedeffect.messages.learner.sparse.request import (
     Request,
 )
 from fedeffect.messages.sums import Total
+from fedeffect.study.model import StudyError
 
 _LEAST_STEPS, MOST_STEPS, _SMALL_STEPS = 3, 9, 5
 _MOST_LOST = 3  # rounds in which no total opened
@@ -93,7 +95,7 @@ class State:
             state = replace(state, request=replace(request, asks_leanings=False, contrary=contrary))
             opened = [each for each in opened if each.sites[0] not in contrary]
         if not opened:
-            return state.model if state.lost + 1 == _MOST_LOST else replace(state, lost=state.lost + 1)
+            return _after_loss(state, totals)
         groups = Groups(opened, floats([total(each.patients) for each in opened]), np.ones(len(opened)))
         control, treated = total(floats([each.patients for each in opened]), 0).tolist()
         state = replace(state, request=replace(state.request, arms=(round(control), round(treated))))
@@ -118,6 +120,18 @@ def begin(
 
 def _room(rows: float) -> int:
     return int(min(max(_SPARE * rows, _LEAST_ROOM), MOST_ROOM))
+
+
+def _after_loss(state: State, totals: Sequence[Total]) -> State | SparseModel:
+    if state.lost + 1 < _MOST_LOST:
+        return replace(state, lost=state.lost + 1)
+    is_under_floor = bool(totals) and not any(each.sums for each in totals)
+    if state.steps < _LEAST_STEPS and not is_under_floor:
+        raise StudyError(
+            "The estimate could not be adjusted for the patients' histories, since no site gave usable sums "
+            f"in {_MOST_LOST} of the rounds that fit them."
+        )
+    return state.model
 
 
 def _after_count(state: State, groups: Groups) -> State | SparseModel:
