@@ -330,14 +330,24 @@ def catheterisation():
     return real.estimate_of(real.REFERENCES["rhc-proxies"], PUBLIC_DATA, Limits(mu=np.inf))
 
 
+@pytest.fixture(scope="module")
+def reseeded():
+    """Its effect under three seeds."""
+    reference = real.REFERENCES["rhc-proxies"]
+    seeded = (replace(reference, study=reference.study | {"seed": seed}) for seed in range(3))
+    return [real.estimate_of(each, PUBLIC_DATA, Limits(mu=np.inf)).effect for each in seeded]
+
+
 @needs_public_data
 @known("P18: the published figure is of linear models, and the interval holds it for few seeds")
-def test_the_interval_for_catheterisation_holds_the_published_figure():
-    reference = real.REFERENCES["rhc-proxies"]
-    for seed in range(3):
-        seeded = replace(reference, study=reference.study | {"seed": seed})
-        effect = real.estimate_of(seeded, PUBLIC_DATA, Limits(mu=np.inf)).effect
-        assert effect.low < -1.80 < effect.high
+def test_the_interval_for_catheterisation_holds_the_published_figure(reseeded):
+    assert all(effect.low < -1.80 < effect.high for effect in reseeded)
+
+
+@needs_public_data
+def test_it_ends_within_a_standard_error_of_that_figure_and_holds_the_pooled_rows(reseeded):
+    assert np.mean([effect.low for effect in reseeded]) < -1.80 + 0.43
+    assert all(effect.low < -1.21 < effect.high for effect in reseeded)
 
 
 @needs_public_data

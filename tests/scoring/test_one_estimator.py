@@ -71,7 +71,7 @@ def test_an_outcome_has_the_same_figures_in_either_role(kind):
         gaps.append([errors(same, one.estimate) for one, same in pairs])
         widths.append([width(same) / width(one) for one, same in pairs])
     assert np.mean(gaps, axis=0).max() < 0.75
-    assert np.mean(widths, axis=0) == pytest.approx(1, rel=0.15)
+    assert np.abs(np.subtract(widths, 1)).mean(axis=0).max() < 0.15
 
 
 @pytest.mark.parametrize("kind", ["binary", "survival"])

@@ -13,6 +13,7 @@ from tests.worlds.wards import (
     covers,
     entry,
     known,
+    redrawn,
     run,
     wards,
 )
@@ -310,16 +311,19 @@ def diagnosed(codes, rows, seed):
     }
 
 
-@pytest.mark.parametrize("codes", [800, 4000])
-def test_thousands_of_codes_are_adjusted_for(codes):
+@pytest.mark.parametrize(("codes", "draws"), [(800, 3), (4000, 9)])
+def test_thousands_of_codes_are_adjusted_for(codes, draws):
     sites = {f"site_{at}": diagnosed(codes, 30_000, [at, codes]) for at in range(3)}
-    estimate = run(sites, **BINARY, covariates=["diagnosis"], features=None).estimate
+    asked = BINARY | {"covariates": ["diagnosis"], "features": None}
+    estimates = [run(sites, redrawn(draw), **asked).estimate for draw in range(draws)]
+    estimate = estimates[0]
     assert entry(estimate, "site_0").status == "included"
     assert estimate.effect.estimate == pytest.approx(
         0, abs=0.012
     )  # by the commonest 200 alone, 0.03 and 0.06
     assert estimate.effect.high - estimate.effect.low < 0.04
-    # One patient in a thousand is in a level that truly has one arm, which the check may or may not remark.
+    # One patient in a thousand is in a level that truly has one arm, which some draws of the noise show.
+    assert sum("almost never" in " ".join(each.warnings) for each in estimates) < draws / 2
     assert next(each.value for each in estimate.diagnostics if each.name == "overlap") < 0.002
 
 

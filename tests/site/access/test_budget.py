@@ -131,6 +131,11 @@ def test_a_campaign_is_held_before_its_z_score_passes_two(name):
     assert most // 3 <= answered(studies) * each <= most
 
 
+@pytest.mark.parametrize(("formula", "least"), [("hiv * (n = 17)", 8), ("hiv * age", 13)])
+def test_the_charge_for_a_formulas_quantiles_leaves_room_for_a_few_studies(formula, least):
+    assert answered(in_turn({"covariates": ("x",), "derived": {"x": formula}})) >= least
+
+
 WINDOWS = [
     "ABS(cost - {at}) + ABS(n - 17) < 1e-5",
     "ABS(3 * cost - 3 * {at}) + ABS(n - 17) + 1e9 * (cost - cost) < 1e-5",
