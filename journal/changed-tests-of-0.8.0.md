@@ -25,7 +25,7 @@ These failed by chance when a change redrew the noise, unless the row gives anot
 
 | Test | Now | As strict? |
 |---|---|---|
-| `planning/test_stated_limits.py`, the mean over rows | 352 of 384 draws, for 88 of 96 | Yes. The share is the same, and the first 96 are among them. A true coverage of 88% passes about 1 time in 70, where it was 1 in 6 |
+| `planning/test_stated_limits.py`, the mean over rows | 352 of 384 draws, for 88 of 96 | Yes. The share is the same, and the first 96 are among them. A true coverage of 88% passes about 1 time in 75, where it was 1 in 6 |
 | `scoring/test_one_estimator.py`, either role | The mean of 4 data sets | Too wide and too narrow could cancel in that mean. It now averages the sizes of the gaps |
 | `designs/test_own_wards.py` | The mean of 7 draws. It gains pairs, and loses the mark of W90 | Yes |
 | `designs/test_grace.py`, the ages in Table 1 | The mean of 3 draws | Yes, for a bias |

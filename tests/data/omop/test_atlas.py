@@ -7,14 +7,17 @@ import pytest
 from click.testing import CliRunner
 
 from fedeffect.cli import main
+from fedeffect.cohort.vetting.unrecorded_outcomes import stops
 from fedeffect.console.form import values as form
 from fedeffect.data.omop import atlas_cohorts
 from fedeffect.data.omop.manifest import Access, Unusable
+from fedeffect.messages.request import Header
 from fedeffect.study.model import StudyError
 from fedeffect.study.omop.sets import set_in_words
 from fedeffect.study.parse import parse_study, read_study
 from fedeffect.study.writing import as_written
 from tests.data.omop import records as cdm
+from tests.worlds.wards import known
 
 BLEED, ULCER, ASPIRIN, STAY, TEST, HIV_CODE = range(6)
 _IDS = (cdm.BLEED, cdm.ULCER, cdm.ASPIRIN, cdm.ADMISSION, cdm.CREATININE, 28)
@@ -335,16 +338,30 @@ def test_the_values_that_a_definition_compares_are_accounted_for(tmp_path, unkno
     assert weighty(database, tmp_path, document) == doubts
 
 
-@pytest.mark.parametrize("visit", [None, 7])
-def test_records_that_lack_the_visit_which_a_definition_needs_are_counted(tmp_path, monkeypatch, visit):
+def bleeding_in_hospital(monkeypatch, visit):
+    """Everyone does, and half of the records have this visit. Also the definition of such a bleed."""
     for table in ("condition_occurrence", "visit_occurrence"):
         monkeypatch.setitem(cdm.COLUMNS, table, f"{cdm.COLUMNS[table]} visit_occurrence_id")
     database = cdm.Database()
     for person in range(60):
         bleed = cdm.BLEED, 5, None, None, 7 if person % 2 else visit
         database.patient(person, (cdm.TARGET, 0), bleed, (cdm.ADMISSION, 5, 9, 7))
-    document = definition(event(VisitType=[{"CONCEPT_ID": cdm.ADMISSION}]))
+    return database, definition(event(VisitType=[{"CONCEPT_ID": cdm.ADMISSION}]))
+
+
+@pytest.mark.parametrize("visit", [None, 7])
+def test_records_that_lack_the_visit_which_a_definition_needs_are_counted(tmp_path, monkeypatch, visit):
+    database, document = bleeding_in_hospital(monkeypatch, visit)
     assert weighty(database, tmp_path, document) == (set() if visit else {"unread records"})
+
+
+@known("W143: they are dropped, with only a warning")
+def test_records_that_lack_their_visit_are_events_or_keep_the_site_out(tmp_path, monkeypatch):
+    database, document = bleeding_in_hospital(monkeypatch, None)
+    table = cdm.compiled(database, tmp_path, study := in_study("bleed", document))
+    header = Header("profile", parse_study(study).question())
+    is_out = any(each.could_matter and stops(header, each) for each in table.provenance.doubts)
+    assert is_out or table.read("bleed", 0, table.rows).sum() == 60
 
 
 def test_older_spellings_give_the_same_definition_and_a_misspelt_option_is_refused():

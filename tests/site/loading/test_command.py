@@ -19,6 +19,7 @@ from tests.site.harness import Hospital, patients, until
 from tests.site.loading.homes import Site
 from tests.site.tables.test_snapshots import csv_text
 from tests.site.test_node import PROFILE
+from tests.worlds.wards import known
 
 
 def write_part(folder, name, seed, rows=600):
@@ -218,3 +219,16 @@ async def test_a_node_that_starts_while_its_file_is_written_finishes_what_it_beg
         path.write_bytes(path.read_bytes()[:4000])
         site.start()
         assert (await site.script.ask("begun", PROFILE, 1, pin=first.parts["pin"])).body == first.body
+
+
+@known("W144: a study keeps the rows with which it began")
+async def test_a_study_that_began_before_the_first_count_loses_the_refused_rows(tmp_path):
+    async with Hospital(tmp_path) as site:
+        write_part(tmp_path, "t", 0)
+        site.home.configure(Source(path=str(tmp_path / "t.parquet")), site.home.policy())
+        site.start()
+        first = await site.script.ask("begun", PROFILE)
+        with pytest.raises(TableError, match="has 600 rows, and not 1,200"):
+            operator.refresh(site.home.path, {"": 1200})
+        later = await site.script.ask("begun", PROFILE, 1, pin=first.parts["pin"])
+        assert later.route == "refuse"
