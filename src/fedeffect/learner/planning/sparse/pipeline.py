@@ -95,7 +95,8 @@ class State:
             state = replace(state, request=replace(request, asks_leanings=False, contrary=contrary))
             opened = [each for each in opened if each.sites[0] not in contrary]
         if not opened:
-            return _after_loss(state, totals)
+            is_under_floor = bool(summaries) and not any(each.sums for each in totals)
+            return _after_loss(state, is_under_floor=is_under_floor)
         groups = Groups(opened, floats([total(each.patients) for each in opened]), np.ones(len(opened)))
         control, treated = total(floats([each.patients for each in opened]), 0).tolist()
         state = replace(state, request=replace(state.request, arms=(round(control), round(treated))))
@@ -122,10 +123,9 @@ def _room(rows: float) -> int:
     return int(min(max(_SPARE * rows, _LEAST_ROOM), MOST_ROOM))
 
 
-def _after_loss(state: State, totals: Sequence[Total]) -> State | SparseModel:
+def _after_loss(state: State, *, is_under_floor: bool) -> State | SparseModel:
     if state.lost + 1 < _MOST_LOST:
         return replace(state, lost=state.lost + 1)
-    is_under_floor = bool(totals) and not any(each.sums for each in totals)
     if state.steps < _LEAST_STEPS and not is_under_floor:
         raise StudyError(
             "The estimate could not be adjusted for the patients' histories, since no site gave usable sums "
