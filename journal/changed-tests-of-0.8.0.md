@@ -9,7 +9,7 @@ Two tests are still weaker than they were, and one has lost a branch: the first 
 
 | Test | Change, and why | As strict? |
 |---|---|---|
-| `designs/test_proxies.py`, the published figure for catheterisation | It is an expected failure, on three seeds. In 0.7.0 the interval held -1.80 for 2 of 6 seeds | **No.** The old test passed by chance, but measured now it is 0 of 6, with lower ends from -1.79 to -1.38. A new test requires their mean to be within the published standard error of -1.80, and each interval to hold the pooled rows' -1.21 |
+| `designs/test_proxies.py`, the published figure for catheterisation | It is an expected failure, on three seeds. Over 20 seeds, the interval held -1.80 for 2 in 0.7.0, and for 1 now | **No,** though the old test passed by chance. Measured on six seeds, the lower ends are -1.79 to -1.38. A new test requires their mean to be within the published standard error of -1.80, and each interval to hold the pooled rows' -1.21 |
 | `site/access/test_budget.py`, "a covariate for one patient" | 16 for 33, since [a formula's quantiles are now charged](bugs/formulas-quantiles.md) | For privacy it is stricter. **For availability, no:** its floor fell from 13 studies to 6, and that cost is real. Measured, 9 are answered. A new test requires 8, and the old 13 for a formula that many patients move |
 | `end_to_end/test_upgrade.py` | 0.7.0 is now an earlier protocol, so its published studies take no late site | For those homes, yes. But no stored home has protocol 8, so **nothing tests a late answer after an upgrade within one protocol.** Restore that branch when homes of 0.8.0 are stored |
 | `cohort/vetting/test_coding.py`, thousands of codes | "No warning of overlap" failed in 2 of 6 draws of 0.7.0, and became "the share is under 0.002" | It was weaker, since a warning in every draw would pass. Now most draws must also have no warning. Measured, 0 of 6 warn with 800 codes, and 1 of 6 with 4,000 |
@@ -34,8 +34,9 @@ These failed by chance when a change redrew the noise, unless the row gives anot
 | The same file, the count of flags | A test of its own: the median of 7 draws, at two sites | Yes, though no tiny site is among them |
 | `learner/test_unadjusted_flags.py`, hospitals' traits | The median of 21 draws | Yes, for the usual draw |
 | `learner/test_unadjusted_subgroups.py`, a profile | Twice the sites. It had also read two profiles from a table that sorts its rows | Yes |
-| `cohort/vetting/test_constant_outcomes.py`, a filler of ones | Each of 6 draws, since one draw hid a fault | Stricter |
-| `site/omop/test_budget_of_sets.py`, a concept without end | 300 people for 100. With 14 outcomes the study is now held sooner, for another reason | Yes |
+| `cohort/vetting/test_constant_outcomes.py`, a filler of ones | Each of 6 draws, since the noise lets the site name the rarer value only in some | Stricter |
+| `site/omop/test_budget_of_sets.py`, a concept without end | 300 people for 100. With 14 outcomes, which is near the threshold and now charged, the second study is held | For the account, yes. But the data changed to avoid a real cost to small sites |
+| `disclosure/test_known_neighbour.py`, a covariate that leaves one patient out | 32 draws for 4. In 0.7.0, 2 of 16 sets of four failed | Yes, for a leak that shows in every draw. Over 192 further draws the two worlds differ by 0.015 |
 
 ## They pinned a bug, or behaviour that a fix changed
 
@@ -63,7 +64,7 @@ Each is as strict as before.
 
 | Tests | What moved |
 |---|---|
-| `designs/test_matching.py`, `exact/test_kernels.py`, `console/test_pages.py` | Functions' signatures |
+| `designs/test_matching.py`, `exact/test_kernels.py`, `console/test_pages.py`, `coordinator/test_machine_memory.py`, `end_to_end/test_resizing.py` | Functions' signatures |
 | `data/omop/test_postgres.py`, `data/sources/test_as_meant.py`, `learner/test_pages.py`, `site/access/test_second_thoughts.py`, `site/loading/test_databases.py`, `site/loading/test_omop_files.py`, `site/tasks/test_limits.py` | The names that they patch |
 | `site/omop/test_site.py` | Its slow compiler forks its processes, so that the patch reaches them |
 | `coordinator/state/test_roster.py`, `coordinator/toy.py`, `site/loading/homes.py` | Registrations state a protocol and declarations, and take their source from the loader |
