@@ -16,6 +16,7 @@ from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.parse import parse_study, read_document
 from fedeffect.study.series import outcome_definition, parse_series
 from fedeffect.study.terms import terms_of
+from tests.worlds.wards import known
 
 FLAT = {
     "treatment": "drug = 'a'",
@@ -319,6 +320,18 @@ def test_an_event_that_shares_only_a_part_of_the_main_one_needs_its_own_time(mai
     with pytest.raises(StudyError, match="has no time"):
         parse_series(STROKE | {"outcome": main, "outcomes": {"other": {"outcome": other}}})
     assert parse_series(STROKE | {"outcome": main, "outcomes": {"old": {"outcome": f"({main}) AND old"}}})
+
+
+@known("W161: only NOT counts as denying the main event")
+@pytest.mark.parametrize("outcome", ["fall = 1 AND stroke = 0", "stroke = 1 OR (fall = 1 AND stroke = 0)"])
+def test_an_event_that_denies_the_main_one_by_its_value_needs_its_own_time(outcome):
+    times = []
+    with suppress(StudyError):
+        _, member = parse_series(
+            STROKE | {"outcome": "stroke = 1", "outcomes": {"other": {"outcome": outcome}}}
+        )
+        times.append(member.study.follow_up.time)
+    assert "to_stroke" not in times
 
 
 def test_one_event_cannot_have_two_times():

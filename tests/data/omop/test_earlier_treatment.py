@@ -10,6 +10,7 @@ from fedeffect.study.omop.wording import design_in_words
 from fedeffect.study.parse import parse_study
 from fedeffect.study.writing import as_written
 from tests.data.omop import records as cdm
+from tests.worlds.wards import known
 
 RULE = "not_already_treated"
 ENTRY = {"event": "admission", "treatment": "target", "landmark_days": 2}
@@ -57,6 +58,22 @@ def test_only_a_cohort_that_asks_for_earlier_users_keeps_those_who_go_on(cohort,
     assert (RULE in and_terms(parsed.cohort)) == has_rule
     assert ("still on target from before day 0" in " ".join(design_in_words(parsed))) == has_rule
     assert parse_study(as_written(parsed)) == parsed
+
+
+@known("W160: a washout is recognised only by plain tests of the treatment's own columns")
+@pytest.mark.parametrize(
+    ("cohort", "derived"),
+    [
+        ("washed_out", {"washed_out": "NOT lately"}),
+        ("doses = 0", {"doses": "lately + long_ago"}),
+        ("lately = 0 OR lately IS NULL", None),
+    ],
+)
+def test_a_washout_keeps_the_rule_however_it_is_written(cohort, derived):
+    days = {"long_ago": [-60, -31], "lately": [-30, -1]}
+    lookbacks = {name: {"concepts": "target", "days": each} for name, each in days.items()}
+    document = study(cohort=cohort, lookbacks=lookbacks) | ({"derived": derived} if derived else {})
+    assert RULE in and_terms(parse_study(document).cohort)
 
 
 def test_earlier_use_neither_confounds_nor_passes_for_none(tmp_path):

@@ -210,6 +210,21 @@ def test_the_eras_of_another_concept_can_be_read(site, kind, concept):
     assert not cohort_of(site, cdm.study(concepts={"era": era}, covariates=["era"])).manifest.problems
 
 
+@known("R60: all of a concept's eras are declined if any one may rest on a barred record")
+def test_barred_records_do_not_decide_whether_a_study_of_eras_is_declined(tmp_path):
+    study = cdm.study(concepts={"bleed": defined("ConditionEra", cdm.NAIL, CodesetId=0)})
+
+    def is_declined(seed):
+        (folder := tmp_path / str(seed)).mkdir()
+        try:
+            cohort_of(hospital(folder, seed), study)
+        except Unusable as error:
+            return error.is_denied
+        return False
+
+    assert is_declined(1) == is_declined(None)
+
+
 @known("K32: what is worked out when the tables are loaded counts barred records too")
 def test_a_table_that_has_only_barred_records_looks_empty(tmp_path):
     def provenance(name, records):
