@@ -9,6 +9,7 @@ from fedeffect.site.access.policy import open_policy
 from fedeffect.site.omop.check import check_omop
 from fedeffect.study.parse import parse_study
 from tests.data.omop import records as cdm
+from tests.worlds.wards import known
 
 STUDY = cdm.study()
 RISKS = (0.15, 0.3)
@@ -161,6 +162,17 @@ def test_another_outcome_hides_no_outage_from_the_main_one(tmp_path, sets):
     database = busy(lambda concept, day: 1 if day < 1500 else 0.08)
     table = cdm.compiled(database, tmp_path, cdm.study(secondary_outcomes=["nail"], concepts=sets))
     assert followed(table, database)[1].max() == pytest.approx(1499, abs=15)
+
+
+@known("W162: a set that is a further outcome is not the main study's, though that reads it too")
+def test_a_covariate_that_is_also_another_outcome_makes_no_outage(tmp_path):
+    database = busy(lambda concept, day: concept != cdm.NAIL or day < 1500, others=[(cdm.NAIL, 30)])
+    study = cdm.study(covariates=["nail"], concepts={"nail": [cdm.NAIL]})
+    alone, both = (
+        cdm.compiled(database, tmp_path / name, study | more).provenance.has_outage
+        for name, more in (("alone", {}), ("both", {"secondary_outcomes": ["nail"]}))
+    )
+    assert (alone, both) == (False, False)
 
 
 def test_a_feed_that_was_added_later_costs_no_patient_and_counts_as_lacking(tmp_path):
