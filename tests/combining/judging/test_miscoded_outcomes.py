@@ -6,7 +6,7 @@ from scipy.special import expit
 
 from fedeffect.dictionary.parse import parse_dictionary
 from tests.worlds.confounding import errors_off
-from tests.worlds.wards import BINARY, run
+from tests.worlds.wards import BINARY, known, run
 
 STUDY = BINARY | {"covariates": ["age", "lab"], "secondary_outcomes": ["readmitted"]}
 
@@ -88,3 +88,25 @@ def test_sound_sites_of_any_size_and_strength_are_kept(seed):
         for at in range(random.integers(2, 12))
     }
     assert not told(run(sites, **STUDY).estimate)
+
+
+def differing(seed, harms, rows=6000):
+    """Five sound sites, whose log odds of each harm have slopes that differ by about 0.3."""
+    random = np.random.default_rng(seed)
+    usual, sites = random.normal(0, 0.6, (len(harms), 3)), {}
+    for at in range(5):
+        signs = random.normal(size=(3, rows))
+        treated, died = random.random((2, rows)) < expit([signs[0] / 2, signs[0] - 1])
+        risks = expit(random.normal(usual, 0.3) @ signs - 1.2)
+        columns = [*signs, treated, died, *(random.random(risks.shape) < risks)]
+        sites[f"site_{at}"] = dict(
+            zip(["age", "lab", "pulse", "treated", "died", *harms], columns, strict=True)
+        )
+    return sites
+
+
+@known("a faint pattern that truly runs the other way at one site is taken for a reversed code")
+def test_sound_sites_whose_slopes_differ_are_kept():
+    harms = [f"harm_{at}" for at in range(20)]
+    study = BINARY | {"covariates": ["age", "lab", "pulse"], "secondary_outcomes": harms}
+    assert sum(len(told(run(differing(seed, harms), **study).estimate)) for seed in range(5)) == 0
