@@ -16,7 +16,6 @@ from fedeffect.study.other_outcomes import other_outcomes
 from fedeffect.study.parse import parse_study, read_document
 from fedeffect.study.series import outcome_definition, parse_series
 from fedeffect.study.terms import terms_of
-from tests.worlds.wards import known
 
 FLAT = {
     "treatment": "drug = 'a'",
@@ -322,10 +321,27 @@ def test_an_event_that_shares_only_a_part_of_the_main_one_needs_its_own_time(mai
     assert parse_series(STROKE | {"outcome": main, "outcomes": {"old": {"outcome": f"({main}) AND old"}}})
 
 
-@known("W161: only NOT counts as denying the main event")
-@pytest.mark.parametrize("outcome", ["fall = 1 AND stroke = 0", "stroke = 1 OR (fall = 1 AND stroke = 0)"])
-def test_an_event_that_denies_the_main_one_by_its_value_needs_its_own_time(outcome):
-    times = []
+@pytest.mark.parametrize(
+    ("main", "other"),
+    [
+        ("stroke = 1", "Stroke AND severe"),
+        ("stroke", "stroke = 1 AND severe"),
+        ("grade >= 2", "grade > 3 AND old"),
+        ("alive = 0", "NOT alive AND old"),
+        ("status = 'Stroke'", "status = 'stroke' AND old"),
+        ("status = 'stroke'", "status = 'bleed'"),
+        ("status = 1", "status IN (1, 2)"),
+    ],
+)
+def test_a_narrower_event_or_another_code_of_its_column_shares_the_main_time(main, other):
+    _, member = parse_series(STROKE | {"outcome": main, "outcomes": {"other": {"outcome": other}}})
+    assert member.study.follow_up.time == "to_stroke"
+
+
+@pytest.mark.parametrize("denial", ["= 0", "< 1", "<> 1", "IS NULL", "= 'no'", "IN (0, 1)"])
+@pytest.mark.parametrize("form", ["fall = 1 AND stroke {}", "stroke = 1 OR (fall = 1 AND stroke {})"])
+def test_an_event_that_denies_the_main_one_by_its_value_needs_its_own_time(form, denial):
+    times, outcome = [], form.format(denial)
     with suppress(StudyError):
         _, member = parse_series(
             STROKE | {"outcome": "stroke = 1", "outcomes": {"other": {"outcome": outcome}}}

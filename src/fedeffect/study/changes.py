@@ -10,6 +10,7 @@ from msgspec import Struct, inspect
 
 from fedeffect.study.conditions import All, Condition, Not
 from fedeffect.study.grammar import as_term, folded_condition, parse_condition
+from fedeffect.study.implication import implies
 from fedeffect.study.meanings import meanings, outdated, subjects, table_in
 from fedeffect.study.model import SiteChoice, Study, StudyError
 from fedeffect.study.omop.lowering import with_implied_keys
@@ -101,19 +102,23 @@ def _time_of(base: Document, event: str) -> str | None:
 
 
 def _is_kind_of(event: str, other: str) -> bool:
-    """Whether it reads all the other's columns, and each way of having it reads one without denying it."""
-    own, theirs = parse_condition(event), parse_condition(other)
-    columns = {*map(fold, theirs.columns())}
-    denials = {*theirs.signed_tests(False)} - {*theirs.signed_tests()}
+    """Whether each way of having it narrows the other, or is only another code in the other's columns."""
+    own, theirs = (parse_condition(folded_condition(text)) for text in (event, other))
+    columns, signed = {*theirs.columns()}, {*theirs.signed_tests()}
+    parts = [test if sign else Not(test) for test, sign in signed]
+    denials = {*theirs.signed_tests(False)} - signed
 
     def reads_it(condition: Condition, sign: bool) -> bool:
         if isinstance(condition, Not):
             return reads_it(condition.operand, not sign)
         if isinstance(condition, All):  # under a NOT, it is an OR
             return (any if sign else all)(reads_it(operand, sign) for operand in condition.operands)
-        return (condition, sign) not in denials and not columns.isdisjoint(map(fold, condition.columns()))
+        if {*own.columns()} == columns:
+            return (condition, sign) not in denials
+        given = condition if sign else Not(condition)
+        return condition.columns()[0] in columns and any(implies(given, part) for part in parts)
 
-    return columns <= {*map(fold, own.columns())} and reads_it(own, True)
+    return columns <= {*own.columns()} and reads_it(own, True)
 
 
 def _check_is_timed(base: Document, changes: Document) -> None:

@@ -13,6 +13,13 @@ def cannot_fail(condition: Condition, criteria: Sequence[Condition]) -> bool:
     return all(part in criteria or _follows(part, criteria) for part in conjuncts(condition))
 
 
+def implies(given: Condition, condition: Condition) -> bool:
+    """True only if that is certain. A condition that cannot fail may still be unknown for a blank."""
+    blanks = {column: np.array([np.nan]) for column in (*given.columns(), *condition.columns())}
+    is_unsure = given.evaluate(blanks).holds & ~condition.evaluate(blanks).holds
+    return cannot_fail(condition, [given]) and not is_unsure.any()
+
+
 def _follows(part: Condition, criteria: Sequence[Condition]) -> bool:
     """Tries a blank, each constant, and a value on either side of it."""
     if len(part.columns()) > 1 or not _is_of_numbers(part):

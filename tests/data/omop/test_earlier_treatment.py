@@ -10,7 +10,6 @@ from fedeffect.study.omop.wording import design_in_words
 from fedeffect.study.parse import parse_study
 from fedeffect.study.writing import as_written
 from tests.data.omop import records as cdm
-from tests.worlds.wards import known
 
 RULE = "not_already_treated"
 ENTRY = {"event": "admission", "treatment": "target", "landmark_days": 2}
@@ -60,7 +59,6 @@ def test_only_a_cohort_that_asks_for_earlier_users_keeps_those_who_go_on(cohort,
     assert parse_study(as_written(parsed)) == parsed
 
 
-@known("W160: a washout is recognised only by plain tests of the treatment's own columns")
 @pytest.mark.parametrize(
     ("cohort", "derived"),
     [
@@ -74,6 +72,22 @@ def test_a_washout_keeps_the_rule_however_it_is_written(cohort, derived):
     lookbacks = {name: {"concepts": "target", "days": each} for name, each in days.items()}
     document = study(cohort=cohort, lookbacks=lookbacks) | ({"derived": derived} if derived else {})
     assert RULE in and_terms(parse_study(document).cohort)
+
+
+@pytest.mark.parametrize(
+    ("cohort", "derived"),
+    [
+        ("NOT washed_out", {"washed_out": "NOT lately"}),
+        ("doses > 0", {"doses": "lately + long_ago"}),
+        ("lately + long_ago > 0", {}),
+        ("score > 50", {"score": "lately + age"}),
+    ],
+)
+def test_a_derived_column_can_ask_for_earlier_users(cohort, derived):
+    days = {"long_ago": [-60, -31], "lately": [-30, -1]}
+    lookbacks = {name: {"concepts": "target", "days": each} for name, each in days.items()}
+    document = study(cohort=cohort, lookbacks=lookbacks) | ({"derived": derived} if derived else {})
+    assert RULE not in and_terms(parse_study(document).cohort)
 
 
 def test_earlier_use_neither_confounds_nor_passes_for_none(tmp_path):

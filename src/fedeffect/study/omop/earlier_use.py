@@ -2,12 +2,16 @@
 
 import numpy as np
 
+from fedeffect.study.computing import WithDerived
 from fedeffect.study.conditions import Test
+from fedeffect.study.derived import behind, sources, written_out
 from fedeffect.study.grammar import and_terms, parse_condition
+from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
-from fedeffect.study.roles import uses
+from fedeffect.study.roles import formulas
+from fedeffect.study.table import is_blank
 
 
 def leaves_out_the_treated(question: Question, design: Design) -> bool:
@@ -26,17 +30,24 @@ def asks_for_earlier_users(question: Question, design: Design) -> bool:
     if not (design.entry and question.cohort):
         return False
     treatment = design.arms[1]
-    if_none = dict.fromkeys((treatment, design.flag(treatment)), 0.0) | {
-        name: np.nan if each.take == "latest" else 0.0
-        for name, each in design.lookbacks.items()
-        if each.concepts == treatment and each.days[0] < 0 <= each.days[1] + 1
-    }
+    lookbacks = {name: each for name, each in design.lookbacks.items() if each.concepts == treatment}
+    flags = {treatment, design.flag(treatment)}
+    recent = flags | {name for name, each in lookbacks.items() if each.days[0] < 0 <= each.days[1] + 1}
+    zeros = flags | {name for name, each in lookbacks.items() if each.take != "latest"}
+    derived = formulas(question)
 
-    def admits_none(test: Test, sign: bool) -> bool:
-        truth = test.evaluate({test.column: np.array([if_none[test.column]])})
-        return bool((truth if sign else ~truth).holds[0])
+    def shuts_out_a_patient_with_no_record(test: Test, sign: bool) -> bool:
+        if recent.isdisjoint(read := sources([test.column], derived)):
+            return False
+        cells = {name: np.array([0.0 if name in zeros else np.nan]) for name in read}
+        row = MemoryTable(np.zeros(1, np.uint64), cells)
+        needed = behind(test.column, derived)
+        table = WithDerived(row, {name: each for name, each in derived.items() if name in needed})
+        value = table.read(test.column, 0, 1)
+        if test.operator == "blank" and not is_blank(value)[0]:  # a count, which no patient has blank
+            return False
+        truth = test.evaluate({test.column: value})
+        return not (truth if sign else ~truth).holds[0]
 
-    tests = parse_condition(question.cohort).signed_tests()
-    admits = [(test.column, admits_none(test, sign)) for test, sign in tests if test.column in if_none]
-    against = {column for column, _ in admits} - {column for column, each in admits if not each}
-    return any(role == "cohort" and name in if_none and name not in against for role, name in uses(question))
+    cohort = written_out(parse_condition(question.cohort), derived)
+    return any(shuts_out_a_patient_with_no_record(*each) for each in cohort.signed_tests())
