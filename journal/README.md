@@ -300,9 +300,11 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 | Entry | Subject |
 |---|---|
 | [bars-in-the-store](bars-in-the-store.md) | Bars are applied where the store gives out records |
+| [changed-tests-of-0.8.0](changed-tests-of-0.8.0.md) | The tests of 0.7.0 that 0.8.0 changed |
 | [database-reader](database-reader.md) | One reader for every database |
 | [declarations-travel-with-the-table](declarations-travel-with-the-table.md) | Declarations travel with the table |
 | [earlier-treatment](earlier-treatment.md) | Earlier use of an entry's treatment |
+| [faint-subgroups](faint-subgroups.md) | A subgroup that confounds faintly, in a matched study |
 | [many-codes](many-codes.md) | A covariate with many codes |
 | [measures-are-followed](measures-are-followed.md) | Measures are followed |
 | [one-type-for-a-figure](one-type-for-a-figure.md) | One type for a figure |

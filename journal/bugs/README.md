@@ -1095,6 +1095,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [blanks-in-a-rare-arm](blanks-in-a-rare-arm.md) | Blanks in a rare arm were hardly weighted for |
 | [calibration-forgets-the-imbalance](calibration-forgets-the-imbalance.md) | Calibration centred a moved interval on its estimate again |
 | [cancelled-studies-jam-a-site](cancelled-studies-jam-a-site.md) | Cancelled studies kept a site's threads, and large definitions could not be run |
+| [cancelled-study-compiles-for-30-s](cancelled-study-compiles-for-30-s.md) | A cancelled study went on compiling for 30 s |
 | [censoring-at-discharge-inflated-deaths](censoring-at-discharge-inflated-deaths.md) | Censoring at discharge inflated deaths in hospital |
 | [censoring-read-the-future](censoring-read-the-future.md) | Censoring read the future |
 | [census-of-unfitted-models](census-of-unfitted-models.md) | A study whose fits were all lost failed with a KeyError |
@@ -1104,12 +1105,17 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [control-confounds-the-main-outcome](control-confounds-the-main-outcome.md) | Adding a negative control confounded the main outcome |
 | [copies-count-by-rows](copies-count-by-rows.md) | Copies widened every figure by their share of the rows |
 | [copies-of-a-set-read-one-patient](copies-of-a-set-read-one-patient.md) | Copies of a set, and copies of a design, averaged the noise away |
+| [counts-whose-first-record-changes-treatment](counts-whose-first-record-changes-treatment.md) | A count is biased if its first record prevents or ends the treatment |
+| [covariate-as-outcome-makes-an-outage](covariate-as-outcome-makes-an-outage.md) | A covariate that is also a secondary outcome makes a false outage (W162, open) |
 | [curve-collapses-near-certainty](curve-collapses-near-certainty.md) | A curve's interval collapsed once nearly everyone had had the event |
 | [curves-ignore-large-clusters](curves-ignore-large-clusters.md) | A level with large clusters gets too narrow a curve |
 | [dated-second-export](dated-second-export.md) | A second export doubled the rows |
 | [day-0-records-foretell-a-start](day-0-records-foretell-a-start.md) | Records that came with an outcome on day 0 foretold a start (J5) |
 | [dead-export-passed-for-renamed](dead-export-passed-for-renamed.md) | A dead export passed for a renamed one |
 | [delta-failed-checksums](delta-failed-checksums.md) | A Delta table's damaged page was read as data |
+| [derived-outcome-of-an-absent-site](derived-outcome-of-an-absent-site.md) | A study waits for the only hospital that can derive a secondary outcome |
+| [derived-washout-keeps-the-treated](derived-washout-keeps-the-treated.md) | A derived washout keeps patients who are on the drug (W160) |
+| [differing-slopes-pass-for-a-miscoded-outcome](differing-slopes-pass-for-a-miscoded-outcome.md) | A sound site whose slopes differ is left out of a further outcome |
 | [drivers-misread-postgres-types](drivers-misread-postgres-types.md) | ADBC and ODBC misread PostgreSQL's types |
 | [dry-run-leaves-out-the-largest-hospital](dry-run-leaves-out-the-largest-hospital.md) | A dry run left out the largest hospital as a straggler |
 | [duckdb-days-in-utc](duckdb-days-in-utc.md) | A DuckDB query took days in UTC |
@@ -1129,6 +1135,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [further-outcome-changed-the-outages](further-outcome-changed-the-outages.md) | A secondary outcome changed which outages were found |
 | [further-time-selects-at-a-landmark](further-time-selects-at-a-landmark.md) | A further outcome's time chose its patients at a landmark |
 | [grace-loses-early-secondary-events](grace-loses-early-secondary-events.md) | A grace period lost a secondary outcome's early events |
+| [grace-period-warns-of-unequal-deaths](grace-period-warns-of-unequal-deaths.md) | A grace period warns of deaths and loss that do not differ (W131, open) |
 | [grace-weights-compound](grace-weights-compound.md) | The weights of a long grace period compounded |
 | [held-site-answers-about-one-patient](held-site-answers-about-one-patient.md) | A site that had approved nothing told of one patient |
 | [key-is-refused-after-upgrade](key-is-refused-after-upgrade.md) | A key of 0.6.0 got 409 after the upgrade |
@@ -1137,6 +1144,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [late-refills-decided-the-baseline](late-refills-decided-the-baseline.md) | A later refill decided an arm, the cohort or a covariate |
 | [late-site-gets-task-of-old-plan](late-site-gets-task-of-old-plan.md) | A late hospital was handed a replaced plan's task for ever |
 | [like-sites-match-the-same-controls](like-sites-match-the-same-controls.md) | Hospitals with no identifiers all matched the same controls |
+| [limit-on-all-sets-refuses-a-study](limit-on-all-sets-refuses-a-study.md) | A limit on all concept sets refused a study that 0.7.0 ran |
 | [loading-counts-barred-records](loading-counts-barred-records.md) | Figures of loading count barred records (K32, open) |
 | [lone-site-is-said-to-differ](lone-site-is-said-to-differ.md) | A study of one hospital warned that the sites' effects differ |
 | [long-number-freezes-coordinators](long-number-freezes-coordinators.md) | A long number froze every coordinator |
@@ -1165,6 +1173,7 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [old-witnesses-hide-a-lost-site](old-witnesses-hide-a-lost-site.md) | Sites of an earlier release seemed to prove that no site was lost |
 | [older-atlas-exports-were-refused](older-atlas-exports-were-refused.md) | Older ATLAS exports were refused, and two keys did nothing |
 | [oldest-pyarrow](oldest-pyarrow.md) | The README's study failed with the lowest pyarrow |
+| [one-barred-record-declines-an-era](one-barred-record-declines-an-era.md) | One barred record declines a concept's eras (R60, open) |
 | [one-character-hides-held-studies](one-character-hides-held-studies.md) | One character in a title hid every held study |
 | [outcomes-moved-the-entry-stay](outcomes-moved-the-entry-stay.md) | One outcome moved the entry stay, or let transfers count in another |
 | [parsers-outgrow-their-text](parsers-outgrow-their-text.md) | Small studies that took a coordinator minutes to read |
@@ -1173,11 +1182,16 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [recalled-summary-still-leaves](recalled-summary-still-leaves.md) | A summary went on leaving after a withdrawal |
 | [refusal-of-old-plan-stands](refusal-of-old-plan-stands.md) | A site that restarted during the plan made for it was left out for good |
 | [refused-export-was-studied](refused-export-was-studied.md) | A refused export was studied |
+| [rehearsal-revoked-in-the-real-network](rehearsal-revoked-in-the-real-network.md) | A revocation in a rehearsal took effect in the real network |
 | [rejection-is-logged-as-a-lost-record](rejection-is-logged-as-a-lost-record.md) | A rejection came back as a refusal that the site had never sent |
 | [rejoined-hospital-vanishes-in-a-restore](rejoined-hospital-vanishes-in-a-restore.md) | A restore dropped an offline hospital that had come back since the backup |
+| [rematched-controls-left-out-of-the-move](rematched-controls-left-out-of-the-move.md) | With matching, a further outcome allowed for a third of what a subgroup confounds |
+| [replaced-table-took-the-next-unit](replaced-table-took-the-next-unit.md) | A running study read a hospital's old table by the unit of its new one |
 | [restart-gives-the-whole-backlog-a-place](restart-gives-the-whole-backlog-a-place.md) | After a restart the whole backlog ran at once |
 | [restore-shrinks-a-grown-hospital](restore-shrinks-a-grown-hospital.md) | After a restore, a hospital counted at the size that it had in the backup |
 | [restricted-mean-takes-the-horizons-allowance](restricted-mean-takes-the-horizons-allowance.md) | The curves allowed only for the bias at the horizon |
+| [return-lost-with-no-witness](return-lost-with-no-witness.md) | With no site running, a restore lost a hospital's return |
+| [returning-patients-pass-for-second-export](returning-patients-pass-for-second-export.md) | Patients who return each year passed for a second export |
 | [reversed-secondary-outcome](reversed-secondary-outcome.md) | A hospital that reversed a secondary outcome stayed in it, unnamed |
 | [rounding-doubles-rare-risks](rounding-doubles-rare-risks.md) | Rounding doubled the risk of a rare outcome in a large, light arm |
 | [rows-ordered-by-their-outcome](rows-ordered-by-their-outcome.md) | Rows with no identifier were ordered by their own treatment and outcome |
@@ -1187,11 +1201,14 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [second-check-undid-draft](second-check-undid-draft.md) | A second check undid a corrected draft |
 | [second-plan-spends-the-budget-again](second-plan-spends-the-budget-again.md) | A second plan spends the budget again, and a hospital then sits out (K33, open) |
 | [secondary-outcome-hides-no-overlap](secondary-outcome-hides-no-overlap.md) | A secondary outcome ignored a lack of overlap in its own patients |
+| [secondary-outcomes-prior-cases](secondary-outcomes-prior-cases.md) | A secondary outcome's own prior cases confound it |
 | [secondary-rests-on-lacking-sites](secondary-rests-on-lacking-sites.md) | An outcome that only a lacking hospital records was far off, unremarked |
 | [series-outcome-takes-anothers-time](series-outcome-takes-anothers-time.md) | An outcome of a series took another event's time |
 | [seven-coordinators-lose-the-fits](seven-coordinators-lose-the-fits.md) | With seven coordinators, a large sealed summary was refused |
+| [short-pause-began-the-whole-queue](short-pause-began-the-whole-queue.md) | After a short pause, hospitals began the whole queue before they finished any study |
 | [short-withdrawals-use-up-the-plans](short-withdrawals-use-up-the-plans.md) | Short withdrawals failed a study, as if no plan could suit it |
 | [small-strata-narrow-the-interval](small-strata-narrow-the-interval.md) | Strata that lacked an arm made intervals too narrow |
+| [sqlite-table-named-n](sqlite-table-named-n.md) | A SQLite table named `n` could not be read |
 | [sqlite-typed-by-its-first-rows](sqlite-typed-by-its-first-rows.md) | SQLite's columns were typed by their first rows |
 | [standby-refused-a-covered-study](standby-refused-a-covered-study.md) | A standby refused a study that the first machine held |
 | [stated-date-on-wrong-rows](stated-date-on-wrong-rows.md) | A stated extract date went to the wrong rows |
@@ -1199,7 +1216,9 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [strata-leave-hospital-ratios-confounded](strata-leave-hospital-ratios-confounded.md) | A hospital's ratios ignored the imbalance that strata leave |
 | [subgroup-at-a-lacking-site](subgroup-at-a-lacking-site.md) | A subgroup at a hospital that lacks a confounder got the network's small allowance |
 | [subgroup-confounds-a-secondary-outcome](subgroup-confounds-a-secondary-outcome.md) | A subgroup's confounding was allowed for in the main outcome alone |
+| [task-that-runs-alone-blocks-others](task-that-runs-alone-blocks-others.md) | A task that runs alone blocks other analysts (N8, open) |
 | [threshold-on-a-ratio](threshold-on-a-ratio.md) | A threshold on a ratio stays in the estimate (open, W116) |
+| [unanswered-histories-were-left-out](unanswered-histories-were-left-out.md) | A study whose histories got no answers was published without them |
 | [untimed-outcome-strips-times](untimed-outcome-strips-times.md) | An outcome that is not timed stripped the other events of their times |
 | [untrue-words](untrue-words.md) | Reports and heat maps that say something untrue (open) |
 | [upgraded-study-skips-declarations](upgraded-study-skips-declarations.md) | A study that was pending at an upgrade ignored every declaration |
@@ -1209,3 +1228,4 @@ An entry describes the release in which its bug was found. [What became of 0.4.0
 | [washout-kept-patients-on-the-drug](washout-kept-patients-on-the-drug.md) | Leaving out recent users brought back those who were still on the drug |
 | [whole-network-counts-rows](whole-network-counts-rows.md) | The range for the whole network counted an absent hospital by its rows |
 | [zero-for-never-stopped](zero-for-never-stopped.md) | A 0 for "never stopped" hid every event |
+| [zero-test-takes-the-main-time](zero-test-takes-the-main-time.md) | An outcome with `stroke = 0` takes the stroke's time (W161) |
