@@ -106,7 +106,7 @@ def test_the_model_of_censoring_tells_apart_the_years_of_entry(pages):
         entered, event = random.uniform(0, 5, rows), random.exponential(2, rows)
         lived = np.minimum(np.minimum(event, (5 - entered) / 3), 1.0)
         last, is_lost = np.ceil(lived * hazards.CELLS).astype(int), lived < np.minimum(event, 1.0)
-        fit.add(np.vstack([last, is_lost, np.ones(rows), by_year[:, entered.astype(int)]]))
+        fit.add(np.vstack([last, is_lost, np.ones((2, rows)), by_year[:, entered.astype(int)]]))
     accrued = fit.loss(CONTINUOUS).hazard.accrued(by_year)
     for time in (0.2, 0.5, 0.8):
         followed = np.clip(5 - np.arange(5) - 3 * time, 0, 1)
