@@ -301,6 +301,7 @@ For a first reading, take [summary federation](summary-federation.md), [learning
 |---|---|
 | [bars-in-the-store](bars-in-the-store.md) | Bars are applied where the store gives out records |
 | [changed-tests-of-0.8.0](changed-tests-of-0.8.0.md) | The tests of 0.7.0 that 0.8.0 changed |
+| [cost-of-the-fixes-of-0.7.0](cost-of-the-fixes-of-0.7.0.md) | What the fixes to 0.7.0 cost |
 | [database-reader](database-reader.md) | One reader for every database |
 | [declarations-travel-with-the-table](declarations-travel-with-the-table.md) | Declarations travel with the table |
 | [earlier-treatment](earlier-treatment.md) | Earlier use of an entry's treatment |
