@@ -66,5 +66,6 @@ Each is as strict as before.
 |---|---|
 | `designs/test_matching.py`, `exact/test_kernels.py`, `console/test_pages.py`, `coordinator/test_machine_memory.py`, `end_to_end/test_resizing.py`, `scoring/test_follow_up_shapes.py` | Functions' signatures |
 | `data/omop/test_postgres.py`, `data/sources/test_as_meant.py`, `learner/test_pages.py`, `site/access/test_second_thoughts.py`, `site/loading/test_databases.py`, `site/loading/test_omop_files.py`, `site/tasks/test_limits.py` | The names that they patch |
+| `learner/sparse/network.py` | It tells the stage which sites answered, as a coordinator does |
 | `site/omop/test_site.py` | Its slow compiler forks its processes, so that the patch reaches them |
 | `coordinator/state/test_roster.py`, `coordinator/toy.py`, `site/loading/homes.py` | Registrations state a protocol and declarations, and take their source from the loader |

@@ -11,6 +11,7 @@ from fedeffect.cohort.model_rows import ModelRows
 from fedeffect.cohort.workspace import Workspace
 from fedeffect.data.omop import history
 from fedeffect.disclosure.sums import protected
+from fedeffect.exact.message import Message
 from fedeffect.learner.planning.sparse import pipeline
 from fedeffect.learner.site.sparse.answers import answer
 from fedeffect.learner.site.sparse.history import CohortHistory
@@ -105,7 +106,7 @@ def states(sources, limits, seed=0, missing=0.0, sent=lambda request, site, vect
                 exact = sum(sent(request, site, answer(request, sources[site], site)) for site in sites)
                 noisy = protected(request.layout, exact, limits, f"{seed} {request.number} {sites}".encode())
                 totals.append(total_of(request.layout, noisy, sites, limits))
-        state = state.advanced(totals, {})
+        state = state.advanced(totals, dict.fromkeys(present, Message()))
     yield state
 
 
