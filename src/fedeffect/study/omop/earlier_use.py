@@ -6,7 +6,6 @@ from fedeffect.study.computing import WithDerived
 from fedeffect.study.conditions import Test
 from fedeffect.study.derived import behind, sources, written_out
 from fedeffect.study.grammar import and_terms, parse_condition
-from fedeffect.study.memory import MemoryTable
 from fedeffect.study.model import Question
 from fedeffect.study.omop import columns
 from fedeffect.study.omop.design import Design
@@ -39,6 +38,8 @@ def asks_for_earlier_users(question: Question, design: Design) -> bool:
     def shuts_out_a_patient_with_no_record(test: Test, sign: bool) -> bool:
         if recent.isdisjoint(read := sources([test.column], derived)):
             return False
+        from fedeffect.study.memory import MemoryTable  # it loads Arrow, which a node can start without
+
         cells = {name: np.array([0.0 if name in zeros else np.nan]) for name in read}
         row = MemoryTable(np.zeros(1, np.uint64), cells)
         needed = behind(test.column, derived)
